@@ -6,12 +6,14 @@ import io.tieline.store.Rows;
 import io.tieline.store.Segment;
 import io.tieline.store.SeriesPage;
 import io.tieline.store.file.SegmentFiles;
+import io.tieline.store.file.SegmentOpener;
 import io.tieline.store.file.SeriesRead;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the look-ups and paged reads of one replica outside the loop. */
 final class HistoryReader {
@@ -123,7 +125,14 @@ final class HistoryReader {
             .filter(HistoryReader.this::isRecoverable)
             .map(Segment::id)
             .collect(Collectors.toSet());
+    private final BatchIndex index = batchIndex;
     private final SegmentSearch search;
+
+    /** Null once the first step has searched them. */
+    private @Nullable List<RowBatch> unsealedBatches;
+
+    /** Only the rows of a pending import can arrive while this run misses them. */
+    private boolean hasPendingImports;
 
     LookupRun(ReadingLookup lookup, Runnable startListener, Runnable callback) {
       this.startListener = startListener;
@@ -141,22 +150,30 @@ final class HistoryReader {
 
     void start() {
       startListener.run();
-      List<RowBatch> batches = state.listUnsealedBatches();
-      BatchIndex index = batchIndex;
-      files.runSearch(
-          opener -> {
-            index.updateBatches(batches);
-            Rows rows = new Rows();
-            for (ReadingLookup.SeriesProbes group : lookup.listSeries()) {
-              index.readSeries(
-                  group.series,
-                  (timestampMs, sequence) -> lookup.addStoredKey(group, timestampMs, sequence),
-                  rows.clear());
-              lookup.addStoredRows(group, rows);
-            }
-            search.runStep(opener, maxStepCost);
-          },
-          this::continueSearch);
+      hasPendingImports = lookup.hasPendingImports(state.imports);
+      unsealedBatches = state.listUnsealedBatches();
+      files.runSearchSteps(this::runStep, this::continueSearch);
+    }
+
+    /** Runs outside the loop, and returns whether the search has ended. */
+    private boolean runStep(SegmentOpener opener) {
+      if (lookup.isCancelled()) {
+        return true;
+      }
+      if (unsealedBatches != null) {
+        index.updateBatches(unsealedBatches);
+        unsealedBatches = null;
+        Rows rows = new Rows();
+        for (ReadingLookup.SeriesProbes group : lookup.listSeries()) {
+          index.readSeries(
+              group.series,
+              (timestampMs, sequence) -> lookup.addStoredKey(group, timestampMs, sequence),
+              rows.clear());
+          lookup.addStoredRows(group, rows);
+        }
+      }
+      search.runStep(opener, maxStepCost);
+      return search.isComplete();
     }
 
     /**
@@ -174,10 +191,12 @@ final class HistoryReader {
       if (!succeeded) {
         missingSegmentListener.accept(search.skipUnreadableSegment());
       }
-      if (!search.isComplete()) {
-        files.runSearch(opener -> search.runStep(opener, maxStepCost), this::continueSearch);
+      if (lookup.isCancelled()) {
+        callback.run();
+      } else if (!search.isComplete()) {
+        files.runSearchSteps(this::runStep, this::continueSearch);
       } else if (stateSupplier.get() != state
-          || state.getImportCount() != importCount
+          || (hasPendingImports && state.getImportCount() != importCount)
           || hasFoundSegment()) {
         new LookupRun(lookup, startListener, callback).start();
       } else {

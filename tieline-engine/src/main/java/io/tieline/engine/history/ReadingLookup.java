@@ -91,6 +91,7 @@ public final class ReadingLookup {
   private final LongHashSet fullySearchedSeries = new LongHashSet();
   private final LongHashSet gapSeries = new LongHashSet();
   private boolean indexed;
+  private volatile boolean cancelled;
 
   /** The probes by series, key and values. */
   private int[] keyOrder = new int[0];
@@ -162,6 +163,15 @@ public final class ReadingLookup {
   public @Nullable SeriesGap findGap(long series) {
     SeriesProbes group = findSeries(series);
     return group == null || group.openCount == 0 ? null : group.gap;
+  }
+
+  /** Ends the search early, with incomplete facts. This may be called while it runs. */
+  public void cancel() {
+    cancelled = true;
+  }
+
+  boolean isCancelled() {
+    return cancelled;
   }
 
   public int getProbeCount() {
@@ -519,6 +529,11 @@ public final class ReadingLookup {
     if (lost) {
       addFact(probe, Fact.LOST);
     }
+  }
+
+  boolean hasPendingImports(PendingImports imports) {
+    return !imports.listImports().isEmpty()
+        && listSeries().stream().anyMatch(group -> !imports.listParts(group.series).isEmpty());
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tieline.runtime.disk;
 
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A node's data directory. Jobs run outside the event loop, so a job may use only data that the
@@ -27,7 +28,21 @@ public interface Disk {
   /**
    * Runs {@code job} after the earlier jobs of {@code queue}, then {@code callback} on the loop.
    */
-  void submit(JobQueue queue, Consumer<FileOperations> job, Runnable callback);
+  default void submit(JobQueue queue, Consumer<FileOperations> job, Runnable callback) {
+    submitSteps(
+        queue,
+        files -> {
+          job.accept(files);
+          return true;
+        },
+        callback);
+  }
+
+  /**
+   * Like {@link #submit}, and queues {@code step} again until it returns true. Other jobs run
+   * between its steps, but no step waits for the loop.
+   */
+  void submitSteps(JobQueue queue, Predicate<FileOperations> step, Runnable callback);
 
   /** Returns operations that block the event loop. For use while the node starts. */
   FileOperations getBlockingOperations();

@@ -17,7 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,10 +63,14 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public void submit(JobQueue queue, Consumer<FileOperations> job, Runnable callback) {
-    Worker worker = workers.get(queue.ordinal());
-    if (!stopped) {
-      worker.thread().execute(() -> runJob(worker.files(), job, callback));
+  public void submitSteps(JobQueue queue, Predicate<FileOperations> step, Runnable callback) {
+    if (stopped) {
+      return;
+    }
+    try {
+      workers.get(queue.ordinal()).thread().execute(() -> runStep(queue, step, callback));
+    } catch (RejectedExecutionException exception) {
+      LOGGER.debug("dropped a job of a closed disk", exception);
     }
   }
 
@@ -121,12 +126,15 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private void runJob(FileOperations files, Consumer<FileOperations> job, Runnable callback) {
+  private void runStep(JobQueue queue, Predicate<FileOperations> step, Runnable callback) {
     if (stopped) {
       return;
     }
     try {
-      job.accept(files);
+      if (!step.test(workers.get(queue.ordinal()).files())) {
+        submitSteps(queue, step, callback);
+        return;
+      }
     } catch (RuntimeException | Error failure) {
       stopped = true;
       loop.execute(() -> {

@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -204,6 +205,14 @@ public final class SegmentFiles {
         callback);
   }
 
+  /** Like {@link #runSearch}, for {@code step} until it returns true; see {@link Disk#submitSteps}. */
+  public void runSearchSteps(Predicate<SegmentOpener> step, Consumer<Boolean> callback) {
+    runSteps(
+        Disk.JobQueue.HISTORY_READ,
+        files -> step.test(segment -> indexCache.openSegment(files, segment)),
+        callback);
+  }
+
   /** Reads up to {@code maxLength} unverified bytes. They are empty if the node lacks the file. */
   public void readChunk(SegmentName name, int position, int maxLength, Consumer<byte[]> callback) {
     byte[] chunk = new byte[Math.clamp(inventory.getIntactLength(name) - position, 0, maxLength)];
@@ -291,14 +300,26 @@ public final class SegmentFiles {
 
   private void runJob(
       Disk.JobQueue queue, Consumer<FileOperations> job, Consumer<Boolean> callback) {
+    runSteps(
+        queue,
+        files -> {
+          job.accept(files);
+          return true;
+        },
+        callback);
+  }
+
+  private void runSteps(
+      Disk.JobQueue queue, Predicate<FileOperations> step, Consumer<Boolean> callback) {
     List<CorruptSegmentException> failures = new ArrayList<>(0);
-    disk.submit(
+    disk.submitSteps(
         queue,
         files -> {
           try {
-            job.accept(files);
+            return step.test(files);
           } catch (CorruptSegmentException exception) {
             failures.add(exception);
+            return true;
           }
         },
         () -> {
