@@ -26,6 +26,10 @@ final class BackfillPacer {
   /** Backfill gets at least 125,000 events per second, so that it ends on a busy node too. */
   private static final double MAX_NS_PER_EVENT = 8_000;
 
+  /** A loop that is this busy delays current events, so backfill gets 50,000 per second. */
+  private static final double SATURATED_UTILIZATION = 0.9;
+
+  private static final double SATURATED_NS_PER_EVENT = 20_000;
   private static final double MIN_NS_PER_EVENT = 100;
   private static final long ADJUSTMENT_INTERVAL_NS = 50_000_000;
   private static final double MIN_ADJUSTMENT_FACTOR = 0.8;
@@ -66,7 +70,9 @@ final class BackfillPacer {
     long busyNs = loop.getBusyNs();
     double utilization = (double) (busyNs - lastBusyNs) / (nowNs - lastAdjustmentNs);
     double factor = Math.max(MIN_ADJUSTMENT_FACTOR, utilization / TARGET_UTILIZATION);
-    nsPerEvent = Math.clamp(nsPerEvent * factor, MIN_NS_PER_EVENT, MAX_NS_PER_EVENT);
+    double maxNsPerEvent =
+        utilization < SATURATED_UTILIZATION ? MAX_NS_PER_EVENT : SATURATED_NS_PER_EVENT;
+    nsPerEvent = Math.clamp(nsPerEvent * factor, MIN_NS_PER_EVENT, maxNsPerEvent);
     lastAdjustmentNs = nowNs;
     lastBusyNs = busyNs;
   }

@@ -12,13 +12,16 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +89,7 @@ public final class IngestRouter {
   private int abandonedIdCount;
   private int maxBufferedCount;
   private long nextFlushNs;
-  private volatile boolean backfillCongested;
+  private volatile Set<Integer> congestedPartitionIds = Set.of();
 
   /** Creates a router with the default options, and a smaller buffer if the heap requires that. */
   public IngestRouter(EventLoop loop, Directory directory) {
@@ -212,11 +215,13 @@ public final class IngestRouter {
   }
 
   /**
-   * Returns whether further backfill would probably wait until its deadline. Any thread may call
-   * this.
+   * Returns whether further backfill would probably wait until its deadline, at one of the
+   * partitions of its feed's {@code token}, or without those at any. Any thread may call this.
    */
-  public boolean isBackfillCongested() {
-    return backfillCongested;
+  public boolean isBackfillCongested(@Nullable FeedToken token) {
+    return token == null || token.ownerTokens().isEmpty()
+        ? !congestedPartitionIds.isEmpty()
+        : !Collections.disjoint(congestedPartitionIds, token.ownerTokens().keySet());
   }
 
   /** Returns the number of events that have no result yet. */
@@ -287,18 +292,20 @@ public final class IngestRouter {
     updateBudgets();
     restoreReserve();
     boolean active = !feeds.isEmpty();
-    boolean congested = false;
+    Set<Integer> congestedIds = new HashSet<>();
     for (PartitionQueue queue : queues) {
       if (queue.isActive()) {
         queue.verifyRoutes(false);
-        congested |= queue.isBackfillCongested();
+        if (queue.isBackfillCongested()) {
+          congestedIds.add(queue.partitionId);
+        }
         if (queue.hasWork()) {
           scheduleFlush(queue);
         }
         active = true;
       }
     }
-    backfillCongested = congested;
+    congestedPartitionIds = congestedIds;
     if (active || !channels.isEmpty()) {
       scheduleTick(active ? ACTIVE_TICK_NS : IDLE_TICK_NS);
     }

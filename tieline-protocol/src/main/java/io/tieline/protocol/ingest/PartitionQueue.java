@@ -34,12 +34,7 @@ final class PartitionQueue {
   private static final int MAX_HEALTHY_BUFFERED_BACKFILL_EVENTS =
       8 * SendWindow.MAX_BACKFILL_BATCH_EVENTS;
 
-  private static final long REFUSAL_PAUSE_NS = 20_000_000L;
-
-  /**
-   * Hundreds of clients can have a backlog at once, and each refusal costs the owner a batch's
-   * transfer.
-   */
+  private static final long MAX_CURRENT_PAUSE_NS = 160_000_000L;
   private static final long MAX_BACKFILL_PAUSE_NS = 320_000_000L;
 
   private static final long MAX_BACKFILL_DELAY_NS = 300_000_000L;
@@ -65,6 +60,8 @@ final class PartitionQueue {
   final SendWindow window;
   final PartitionEdits edits = new PartitionEdits();
   private final IngestRouter router;
+  private final RefusalBackoff currentBackoff;
+  private final RefusalBackoff backfillBackoff;
   private final List<Lane> openLanes = new ArrayList<>();
   private final PriorityQueue<Batch> waitingBatches = new PriorityQueue<>();
   private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
@@ -86,9 +83,6 @@ final class PartitionQueue {
   private int bufferedBackfillCount;
   private long nextBatchNumber;
   private long nextPosition;
-  private long currentResumeNs;
-  private long backfillResumeNs;
-  private long backfillPauseNs;
   private long activeUntilNs;
   private long nextSealNs;
 
@@ -103,6 +97,8 @@ final class PartitionQueue {
     this.partitionId = partitionId;
     this.queueIndex = queueIndex;
     window = new SendWindow(router.loop);
+    currentBackoff = new RefusalBackoff(router.loop, MAX_CURRENT_PAUSE_NS);
+    backfillBackoff = new RefusalBackoff(router.loop, MAX_BACKFILL_PAUSE_NS);
     route = new OwnerRoute(router, partitionId);
   }
 
@@ -328,7 +324,7 @@ final class PartitionQueue {
     long nowNs = router.loop.getNowNs();
     while (window.allowsBatch(false, sentCount - sentBackfillCount)
         && sentBatches.size() < router.loop.varyConstant(MAX_IN_FLIGHT_BATCHES, 4, 16)
-        && nowNs >= currentResumeNs
+        && currentBackoff.allowsBatch(sentCount - sentBackfillCount)
         && channel.prepareSend()) {
       if (nowNs >= nextSealNs) {
         openLanes.removeIf(Lane::trySealForSending);
@@ -339,7 +335,8 @@ final class PartitionQueue {
       Batch batch = waitingBatches.peek();
       if (batch == null
           || (batch.isBackfill()
-              && (!window.allowsBatch(true, sentBackfillCount) || nowNs < backfillResumeNs))) {
+              && !(window.allowsBatch(true, sentBackfillCount)
+                  && backfillBackoff.allowsBatch(sentBackfillCount)))) {
         return;
       }
       if (!batch.isBackfill()) {
@@ -453,9 +450,7 @@ final class PartitionQueue {
     if (batch != null) {
       sentBatches.remove(number);
       window.onApplied(batch.getCount(), bufferedCount, router.loop.getNowNs());
-      if (batch.isBackfill()) {
-        backfillPauseNs /= 2;
-      }
+      (batch.isBackfill() ? backfillBackoff : currentBackoff).onApplied();
       if (!waitingBatches.isEmpty() || !openLanes.isEmpty()) {
         router.scheduleFlush(this);
       }
@@ -488,19 +483,9 @@ final class PartitionQueue {
     } else if (batch.isBackfill()) {
       // The owner is working on other backfill, so the route has not stalled.
       route.recordProgress(true);
-      pauseBackfill();
+      backfillBackoff.onRefused();
     } else {
-      currentResumeNs = router.loop.getNowNs() + REFUSAL_PAUSE_NS;
-    }
-  }
-
-  private void pauseBackfill() {
-    long nowNs = router.loop.getNowNs();
-    if (nowNs >= backfillResumeNs) {
-      backfillPauseNs =
-          Math.min(Math.max(2 * backfillPauseNs, REFUSAL_PAUSE_NS), MAX_BACKFILL_PAUSE_NS);
-      backfillResumeNs =
-          nowNs + router.loop.getRandom().nextLong(backfillPauseNs / 2, backfillPauseNs);
+      currentBackoff.onRefused();
     }
   }
 
@@ -552,6 +537,7 @@ final class PartitionQueue {
   private void resendToNewOwner() {
     // A small first round gets the oldest events acknowledged while the new owner is still slow.
     window.onTimeout();
+    currentBackoff.reset();
     requeueBatches();
     long minSendTimeNs = router.loop.getNowNs() - MAX_CONFIRMATION_RESEND_AGE_NS;
     sentConfirmations.values().removeIf(sent -> sent.sendTimeNs() < minSendTimeNs);

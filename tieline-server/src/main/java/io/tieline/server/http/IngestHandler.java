@@ -88,7 +88,10 @@ final class IngestHandler {
   private final Map<EventSchema, EventLayout> layouts = new HashMap<>();
   private final BodyReader bodies;
   private final EventBufferPool buffers = new EventBufferPool();
-  private int openBackfillCount;
+
+  /** The open backfill requests that were admitted although their partitions were congested. */
+  private int congestedRequestCount;
+
   private volatile long startupEndNs = Long.MAX_VALUE;
 
   IngestHandler(NodeBridge node, IngestRouter router, ServerMetrics metrics) {
@@ -113,7 +116,9 @@ final class IngestHandler {
         body -> {
           RequestGuard.repeatCheck(request);
           // One request is always admitted, so that backfill ends on a slow cluster too.
-          if (submission.backfill() && openBackfillCount > 0 && router.isBackfillCongested()) {
+          boolean congested =
+              submission.backfill() && router.isBackfillCongested(submission.feedToken());
+          if (congested && congestedRequestCount > 0) {
             throw new HttpProblem(
                 503,
                 "overloaded",
@@ -133,7 +138,7 @@ final class IngestHandler {
                           },
                           false);
           return parsed.compose(events ->
-              submitEvents(submission, events, startNs)
+              submitEvents(submission, events, startNs, congested)
                   .compose(
                       reply ->
                           sendReply(request, submission, events, reply)
@@ -275,15 +280,14 @@ final class IngestHandler {
   }
 
   private Future<IngestReply> submitEvents(
-      Submission submission, ParsedEvents events, long startNs) {
-
+      Submission submission, ParsedEvents events, long startNs, boolean congested) {
     long nowNs = NettyLoop.readClockNs();
     long ownerDeadlineNs =
         Math.max(
             nowNs + MIN_OWNER_TIMEOUT_NS,
             startNs + (startNs < startupEndNs ? STARTUP_OWNER_TIMEOUT_NS : OWNER_TIMEOUT_NS));
-    int backfillCount = submission.backfill() ? 1 : 0;
-    openBackfillCount += backfillCount;
+    int addedCount = congested ? 1 : 0;
+    congestedRequestCount += addedCount;
     return node.<IngestReply>callNode(
             (ownerDeadlineNs
                     + (submission.feedToken() == null ? NODE_GRACE_NS : FEED_GRACE_NS)
@@ -299,7 +303,7 @@ final class IngestHandler {
                         submission.feedToken(),
                         ownerDeadlineNs - node.getLoop().getNowNs()),
                     reply))
-        .andThen(_ -> openBackfillCount -= backfillCount);
+        .andThen(_ -> congestedRequestCount -= addedCount);
   }
 
   /** A feed keeps its {@code token}. Without one it gets a token that names no partition. */

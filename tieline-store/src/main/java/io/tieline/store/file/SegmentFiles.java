@@ -205,7 +205,9 @@ public final class SegmentFiles {
         callback);
   }
 
-  /** Like {@link #runSearch}, for {@code step} until it returns true; see {@link Disk#submitSteps}. */
+  /**
+   * Like {@link #runSearch}, for {@code step} until it returns true; see {@link Disk#submitSteps}.
+   */
   public void runSearchSteps(Predicate<SegmentOpener> step, Consumer<Boolean> callback) {
     runSteps(
         Disk.JobQueue.HISTORY_READ,

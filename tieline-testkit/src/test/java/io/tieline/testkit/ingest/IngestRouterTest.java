@@ -8,6 +8,7 @@ import static io.tieline.testkit.ingest.ScriptedCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.ingest.IngestRouter;
@@ -18,6 +19,8 @@ import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,14 +63,39 @@ class IngestRouterTest {
     backlog.writeFor(200, "a1");
     cluster.getNode("a-1").pause();
     backlog.writeFor(3_000, "a1");
-    assertThat(router.isBackfillCongested()).isFalse();
+    assertThat(router.isBackfillCongested(null)).isFalse();
   }
 
   @Test
   void lateCurrentEventsAreCongestion() {
     local.commitDelayNs = 500 * MS;
     gateway.writeFor(1_000, "a1");
-    assertThat(router.isBackfillCongested()).isTrue();
+    assertThat(router.isBackfillCongested(null)).isTrue();
+  }
+
+  @Test
+  void aCongestedPartitionDelaysNoBackfillOfAnother() {
+    local.commitDelayNs = 500 * MS;
+    gateway.writeFor(1_000, "a1", "b1");
+    assertThat(router.isBackfillCongested(createToken(local))).isTrue();
+    assertThat(router.isBackfillCongested(createToken(remote))).isFalse();
+  }
+
+  private static FeedToken createToken(ScriptedPartition partition) {
+    return new FeedToken(new TreeMap<>(Map.of(partition.id, 4L)), 0);
+  }
+
+  @Test
+  void backsOffFromAnOwnerThatRefusesCurrentEvents() {
+    local.refusesCurrentEvents = true;
+    gateway.writeFor(1_000, "a1");
+    local.refusedBatchCount = 0;
+    gateway.writeFor(2_000, "a1");
+    assertThat(local.refusedBatchCount).isBetween(10, 25);
+
+    local.refusesCurrentEvents = false;
+    gateway.writeFor(300);
+    assertThat(gateway.writes).allMatch(write -> write.result == SAVED);
   }
 
   @Test
@@ -108,11 +136,11 @@ class IngestRouterTest {
     long frameCount = client.getSentFrameCount();
     backlog.writeFor(2_000, "a1");
     assertThat(client.getSentFrameCount() - frameCount).isLessThan(50);
-    assertThat(router.isBackfillCongested()).isTrue();
+    assertThat(router.isBackfillCongested(null)).isTrue();
 
     local.refusesBackfill = false;
     backlog.writeFor(400);
-    assertThat(router.isBackfillCongested()).isFalse();
+    assertThat(router.isBackfillCongested(null)).isFalse();
 
     assertThat(backlog.writes).allMatch(write -> write.result == SAVED);
   }
@@ -201,7 +229,12 @@ class IngestRouterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 2000, 180000, 270000", "25, 1000, 160000, 240000", "90, 1000, 100000, 130000"})
+  @CsvSource({
+    "0, 2000, 180000, 270000",
+    "25, 1000, 160000, 240000",
+    "70, 1000, 100000, 130000",
+    "90, 1000, 40000, 55000"
+  })
   void pacesBackfillByTheOwnersIdleTime(
       int otherLoadPercent, long nsPerEvent, int minEventsPerS, int maxEventsPerS) {
     ScriptedGateway backfill = new ScriptedGateway(cluster, router, "", true);

@@ -35,6 +35,8 @@ final class ScriptedPartition {
   EditVersions editVersions = EditVersions.INITIAL;
   long commitDelayNs = ScriptedCluster.MS;
   boolean refusesBackfill;
+  boolean refusesCurrentEvents;
+  int refusedBatchCount;
   int maxBatchEventCount;
   int maxUnansweredCountPerSource;
   long feedProofNs = Long.MIN_VALUE / 2;
@@ -56,7 +58,8 @@ final class ScriptedPartition {
     return new IngestTarget() {
       @Override
       public void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback) {
-        if (backfill && refusesBackfill) {
+        if (backfill ? refusesBackfill : refusesCurrentEvents) {
+          refusedBatchCount++;
           callback.onRefused(EventResult.OVERLOADED);
           return;
         }

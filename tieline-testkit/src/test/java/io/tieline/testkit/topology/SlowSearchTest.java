@@ -1,8 +1,10 @@
 package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.ReadBackChecker;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,19 @@ final class SlowSearchTest {
 
     assertThat(readingCounts).hasSize(60).containsOnly(SEGMENT_COUNT);
     assertThat(resendDurationNs[0]).isLessThan(500 * MS);
+  }
+
+  @Test
+  void aLookupOfManyStepsWaitsForASlowLoopOnlyOnce() {
+    MoveFixture fixture = createFixture(300, 0);
+    SimulatedNode owner = requireNonNull(fixture.cluster.findOwner(fixture.locateMeter("M0")));
+    long searchCount = owner.getDisk().getSearchCount();
+
+    fixture.grid.listMovingMeterIds().forEach(fixture.ledger::resendReadings);
+    fixture.ledger.waitForResults();
+
+    // The 1,200 readings fit in one look-up. Each job ends with a task on the loop.
+    assertThat(owner.getDisk().getSearchCount() - searchCount).isEqualTo(1);
   }
 
   private static void pollResults(MoveFixture fixture, Runnable listener) {

@@ -12,14 +12,19 @@ import java.util.ArrayDeque;
  */
 final class BackfillWindow {
   private static final long TARGET_DELAY_NS = 50_000_000;
-  private static final int MIN_WINDOW_BYTES = 8 << 10;
-  private static final int INITIAL_WINDOW_BYTES = 64 << 10;
+
+  /**
+   * About 3,000 events, which take a few milliseconds. Commits that are still late then have
+   * another cause, and further refusals would only add to the load. A new owner starts with this.
+   */
+  private static final int MIN_WINDOW_BYTES = 32 << 10;
+
   private static final int MAX_WINDOW_BYTES = 1 << 20;
 
   private record PendingBatch(long index, int byteCount, long proposalNs) {}
 
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
-  private int windowBytes = INITIAL_WINDOW_BYTES;
+  private int windowBytes = MIN_WINDOW_BYTES;
   private int pendingBytes;
 
   boolean isFull() {

@@ -24,6 +24,7 @@ final class Submission {
 
   final String feed;
   final boolean backfill;
+  final long arrivalNs;
   private final int eventCount;
   private final Callback callback;
   private final List<Comparison> comparisons = new ArrayList<>();
@@ -38,7 +39,8 @@ final class Submission {
   /** Whether an entry of the batch was proposed, whose commit proves the owner's term. */
   boolean logged;
 
-  Submission(String feed, boolean backfill, int eventCount, Callback callback) {
+  Submission(String feed, boolean backfill, int eventCount, long arrivalNs, Callback callback) {
+    this.arrivalNs = arrivalNs;
     this.feed = feed;
     this.backfill = backfill;
     this.eventCount = eventCount;
