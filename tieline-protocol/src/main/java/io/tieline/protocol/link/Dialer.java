@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dialer implements ConnectionListener {
   private static final long DIAL_INTERVAL_NS = 200_000_000L;
+  private static final long IDLE_DIAL_INTERVAL_NS = 5_000_000_000L;
   private static final long MAX_ROUND_TRIP_NS = 500_000_000L;
   private static final long CLOSE_AFTER_SILENCE_NS = 5_000_000_000L;
   private static final int MAX_ATTEMPT_COUNT = 12;
@@ -46,6 +47,7 @@ final class Dialer implements ConnectionListener {
   private long lastFrameNs;
   private long recoveryTimeNs = Long.MIN_VALUE;
   private long nextDialNs;
+  private long nextIdleDialNs;
 
   Dialer(EventLoop loop, long silenceTimeoutNs, Listener listener) {
     this.loop = loop;
@@ -100,11 +102,24 @@ final class Dialer implements ConnectionListener {
     } else if (connection != null && silenceNs > timeoutNs) {
       setFailed(true);
     }
-    if ((connection == null || failed || pathObsolete) && nowNs >= nextDialNs) {
+    if (needsDial() && nowNs >= nextDialNs) {
       nextDialNs = nowNs + DIAL_INTERVAL_NS;
       if (attempts.size() == MAX_ATTEMPT_COUNT) {
         attempts.remove(0).connection().close();
       }
+      attempts.add(new Attempt(loop.connect(endpoint, Service.LINK, this), nowNs));
+    }
+  }
+
+  private boolean needsDial() {
+    return connection == null || failed || pathObsolete;
+  }
+
+  /** Dials a missing connection on which no frame is expected, at long intervals. */
+  void checkIdleConnection(Endpoint endpoint) {
+    long nowNs = loop.getNowNs();
+    if (needsDial() && attempts.isEmpty() && nowNs >= nextIdleDialNs) {
+      nextIdleDialNs = nowNs + IDLE_DIAL_INTERVAL_NS;
       attempts.add(new Attempt(loop.connect(endpoint, Service.LINK, this), nowNs));
     }
   }

@@ -240,10 +240,12 @@ public abstract class LinkCache implements RowTables, ViewSource {
     return tables.computeIfAbsent(partitionId, id -> new CopyTable(this, id));
   }
 
+  SubscriberConnection openConnection(String publisherName) {
+    return connections.computeIfAbsent(publisherName, name -> new SubscriberConnection(this, name));
+  }
+
   SubscriberChannel openChannel(String publisherName, CopyTable table) {
-    return connections
-        .computeIfAbsent(publisherName, name -> new SubscriberConnection(this, name))
-        .openChannel(table);
+    return openConnection(publisherName).openChannel(table);
   }
 
   /** Returns whether links or replication have recently found {@code peerName} slow or silent. */

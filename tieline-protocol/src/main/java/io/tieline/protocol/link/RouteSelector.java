@@ -2,6 +2,7 @@ package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.Backoff;
 import io.tieline.runtime.Timer;
@@ -157,8 +158,27 @@ final class RouteSelector {
 
   void updateUpstream() {
     selectUpstream();
-    if (!isSettled()) {
+    if (isSettled()) {
+      reserveReplicaConnections();
+    } else {
       cache.requestTableCheck();
+    }
+  }
+
+  /**
+   * A dial to another site takes three round trips with TLS, which would follow the failure of the
+   * owner or of the first relay. So the first two relays keep idle connections to the replicas.
+   */
+  private void reserveReplicaConnections() {
+    ClusterMap map = cache.getMap();
+    NodeInfo self = map.findNode(cache.nodeName);
+    if (self == null || self.site().equals(map.getHomeSite(table.partitionId).getHostName())) {
+      return;
+    }
+    for (Route route : routes.values()) {
+      if (route.ownerRank() < RelayLayout.HOLDER_COUNT && route.ownerRank() < route.relayRank()) {
+        cache.openConnection(route.nodeName()).reserveConnection();
+      }
     }
   }
 

@@ -36,6 +36,7 @@ final class SubscriberConnection implements Dialer.Listener {
 
   private int nextChannelId;
   private long idleSinceNs;
+  private long reservationEndNs;
   private long nextSlowLogNs;
   private long sentBytes;
   private long readBytes;
@@ -54,6 +55,10 @@ final class SubscriberConnection implements Dialer.Listener {
   SubscriberChannel openChannel(CopyTable table) {
     if (channels.isEmpty()) {
       dialer.extendTimeout(cache.loop.getNowNs() - idleSinceNs);
+      if (dialer.isConnected()) {
+        // The allowance for drift since the last token would be added to every age.
+        writeCredit(0);
+      }
     }
     SubscriberChannel channel = new SubscriberChannel(cache, this, table, nextChannelId++);
     channels.put(channel.id, channel);
@@ -106,7 +111,12 @@ final class SubscriberConnection implements Dialer.Listener {
   }
 
   boolean isExpired(long nowNs) {
-    return channels.isEmpty() && nowNs - idleSinceNs > IDLE_TIMEOUT_NS;
+    return channels.isEmpty() && nowNs - idleSinceNs > IDLE_TIMEOUT_NS && nowNs >= reservationEndNs;
+  }
+
+  /** Keeps the connection open for some seconds, with or without channels. */
+  void reserveConnection() {
+    reservationEndNs = cache.loop.getNowNs() + IDLE_TIMEOUT_NS;
   }
 
   void checkConnection() {
@@ -115,6 +125,8 @@ final class SubscriberConnection implements Dialer.Listener {
     if (node != null && !channels.isEmpty()) {
       dialer.checkConnection(node.endpoint());
       channels.values().forEach(SubscriberChannel::retryRefusedCopies);
+    } else if (node != null && cache.loop.getNowNs() < reservationEndNs) {
+      dialer.checkIdleConnection(node.endpoint());
     }
   }
 
@@ -141,9 +153,13 @@ final class SubscriberConnection implements Dialer.Listener {
    * Sends a token, and returns the credit of every frame up to {@code requestId} unless it is 0.
    */
   void sendCredit(long requestId) {
+    writeCredit(requestId);
+    sendFrame();
+  }
+
+  private void writeCredit(long requestId) {
     LinkFormat.writeTag(output, LinkFormat.CREDIT, 0).writeVarLong(requestId);
     LinkFormat.writeTime(output, cache.loop.getNowNs() + cache.getSleptNs());
-    sendFrame();
   }
 
   private void sendFrame() {
