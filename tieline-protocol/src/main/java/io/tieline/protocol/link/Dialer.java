@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Dialer implements ConnectionListener {
   private static final long DIAL_INTERVAL_NS = 200_000_000L;
   private static final long IDLE_DIAL_INTERVAL_NS = 5_000_000_000L;
+  private static final long MIN_OVERDUE_NS = 120_000_000L;
   private static final long MAX_ROUND_TRIP_NS = 500_000_000L;
   private static final long CLOSE_AFTER_SILENCE_NS = 5_000_000_000L;
   private static final int MAX_ATTEMPT_COUNT = 12;
@@ -62,6 +63,16 @@ final class Dialer implements ConnectionListener {
   /** Returns whether the connection is silent, or was closed or refused and not yet replaced. */
   boolean hasFailed() {
     return failed;
+  }
+
+  /**
+   * Returns whether several frames are missing. On a long path that is known two round trips before
+   * the failure, which probes need to replace the publisher.
+   */
+  boolean isOverdue() {
+    long silenceNs = loop.getNowNs() - lastFrameNs;
+    return connection != null
+        && silenceNs > Math.max(MIN_OVERDUE_NS, silenceTimeoutNs - roundTripNs);
   }
 
   boolean hasFailedWithin(long durationNs) {

@@ -307,12 +307,8 @@ final class RouteSelector {
     return rank < getRank(other)
         || (rank == getRank(other)
             && channel.getPath().size() == 1
-            && isCongested(other)
-            && !isCongested(channel));
-  }
-
-  private static boolean isCongested(SubscriberChannel channel) {
-    return channel.connection.hopMonitor.isCongested(channel.connection.dialer.getRoundTripNs());
+            && other.connection.isCongested()
+            && !channel.connection.isCongested());
   }
 
   private int getPenalty(SubscriberChannel channel) {
@@ -441,7 +437,7 @@ final class RouteSelector {
     int rank = getRank(current);
     if (rank != UNUSABLE && current.getPath().size() == 1) {
       // The notice that the node is no longer the owner may be waiting in its queue.
-      return isCongested(current) ? Math.min(rank + 1, UNLISTED_RANK) : rank;
+      return current.connection.isCongested() ? Math.min(rank + 1, UNLISTED_RANK) : rank;
     }
     return current.connection.hopMonitor.isSuspected() ? Math.max(rank, SLOW_RELAY_PENALTY) : rank;
   }

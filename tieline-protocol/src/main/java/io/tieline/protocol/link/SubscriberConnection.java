@@ -98,8 +98,14 @@ final class SubscriberConnection implements Dialer.Listener {
   boolean isHealthy(long nowNs) {
     return !dialer.hasFailed()
         && !hopMonitor.isSuspected()
-        && !hopMonitor.isCongested(dialer.getRoundTripNs())
+        && !isCongested()
         && !hopMonitor.isSlow(nowNs);
+  }
+
+  /** Returns whether frames are so late that the publisher's last status may be outdated. */
+  boolean isCongested() {
+    return hopMonitor.isCongested(dialer.getRoundTripNs())
+        || (!channels.isEmpty() && dialer.isOverdue());
   }
 
   /** Logs that links leave this node, once for all of their partitions. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkFaultTest {
@@ -114,6 +115,26 @@ class LinkFaultTest {
     cluster.world.schedule(400 * MS, () -> cluster.moveOwnership(region.partitionId, "a2", true));
     assertStaysFresh(reader, 3 * SECOND);
     assertThat(cluster.getNode("b0").links.getPath(region.partitionId)).containsExactly("b0", "a2");
+  }
+
+  /** Without open connections to the replicas and early probes, the ages reach 650 and 620 ms. */
+  @ParameterizedTest
+  @CsvSource({"a0, 460", "b0, 540"})
+  void failoverOfOwnerOrRelayNeedsNoDialToAnotherSite(String nodeName, long maxAgeMs) {
+    LinkTestCluster large = new LinkTestCluster(1, 2, 8);
+    ModelActor actor = large.getRegion("a0");
+    // No relay of this partition has another reason to connect to a4, or a later one to a0.
+    large.setReplicas(actor.partitionId, List.of("a0", "a4", "a5"));
+    CheckedReader reader = large.subscribe("b6", actor);
+    large.runFor(7 * SECOND);
+    large.getNode(nodeName).loop.crash(false);
+    if (nodeName.equals("a0")) {
+      large.world.schedule(260 * MS, () -> large.moveOwnership(actor.partitionId, "a4", true));
+    }
+    for (int step = 0; step < 200; step++) {
+      large.runFor(5 * MS);
+      assertThat(reader.getFreshness().ageMs()).isLessThan(maxAgeMs);
+    }
   }
 
   @Test
