@@ -70,6 +70,7 @@ public final class IngestRouter {
   final Map<Object, Long> overdueLookups = new LinkedHashMap<>();
 
   final DiscoverySchedule discoverySchedule = new DiscoverySchedule();
+  final FeedSearches feedSearches = new FeedSearches();
   final RollbackDetector rollbackDetector = new RollbackDetector();
   private final RouterOptions options;
   private final Timer flushTimer;
@@ -288,6 +289,7 @@ public final class IngestRouter {
 
   private void runTick() {
     List.copyOf(feeds.values()).forEach(Feed::advanceTokens);
+    feedSearches.removeExpiredSearches(loop.getNowNs());
     channels.values().removeIf(this::releaseIfUnused);
     updateBudgets();
     restoreReserve();

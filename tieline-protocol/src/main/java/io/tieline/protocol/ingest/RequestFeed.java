@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class RequestFeed implements PartitionQueue.TokenListener {
   private static final long DISCOVERY_WAIT_NS = 100_000_000L;
 
-  /** A token that came with the last acknowledgement is at most this old, and needs no renewal. */
-  private static final long MAX_TOKEN_HOLD_NS = 5_000_000L;
+  /** A token of up to this age needs no renewal, which would take as long on a busy node. */
+  private static final long MAX_TOKEN_HOLD_NS = 25_000_000L;
+
+  /** Like {@link FeedToken#NO_TOKEN}, for one of the {@link #searchedQueues}. */
+  private static final long UNANSWERED_SEARCH = FeedToken.NO_TOKEN + 1;
 
   /** An owner's tokens advance with its clock, so their difference is the earlier one's age. */
   private static final long MAX_RECENT_TOKEN_AGE_NS = 2_000_000_000L;
@@ -48,6 +51,10 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   /** The partitions that had sources of the feed, or that this request writes to. */
   private final Set<PartitionQueue> knownQueues = new HashSet<>();
 
+  /** The partitions that are asked although nothing indicates that they have the feed. */
+  private final Set<PartitionQueue> searchedQueues = new LinkedHashSet<>();
+
+  private final long mapSum;
   private final Set<PartitionQueue> unansweredQueues = new LinkedHashSet<>();
   private final SortedMap<Integer, Long> newTokens = new TreeMap<>();
   private final Map<PartitionQueue, Long> earlyTokenTimesNs = new HashMap<>();
@@ -74,14 +81,14 @@ final class RequestFeed implements PartitionQueue.TokenListener {
             : previous.instanceId();
     key = FeedKey.createKey(request.feed(), instanceId);
     long tokenSum = previous == null ? 0 : previous.topologySum();
-    long mapSum = map.sumTopologyVersions();
+    mapSum = map.sumTopologyVersions();
     queuesComplete =
         stream.router.discoverySchedule.isDue(
                 tokenSum, mapSum, instanceId, stream.router.loop.getNowNs())
             || previous == null;
     topologySum = queuesComplete ? mapSum : tokenSum;
     if (queuesComplete) {
-      queues.addAll(stream.router.listQueues(map));
+      searchedQueues.addAll(stream.router.listQueues(map));
     }
     if (previous != null) {
       previous
@@ -98,6 +105,10 @@ final class RequestFeed implements PartitionQueue.TokenListener {
       return;
     }
     PartitionQueue queue = stream.router.getQueue(partitionId);
+    if (token == UNANSWERED_SEARCH) {
+      searchedQueues.add(queue);
+      return;
+    }
     queues.add(queue);
     if (token != FeedToken.NO_TOKEN) {
       unconfirmedTokens.put(queue, token);
@@ -124,7 +135,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     if (previous != null && stream.getPendingCount() == 0 && stream.refusalNs == Long.MIN_VALUE) {
       for (PartitionQueue queue : movingQueues) {
         long token = previous.ownerTokens().getOrDefault(queue.partitionId, FeedToken.NO_TOKEN);
-        if (token != FeedToken.NO_TOKEN) {
+        if (token != FeedToken.NO_TOKEN && token != UNANSWERED_SEARCH) {
           queue.confirmTransitFeed(key, token);
         }
       }
@@ -149,6 +160,14 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   void requestTokens() {
     stream.getLanes().forEach(lane -> queues.add(lane.queue));
     stream.getLanes().forEach(lane -> knownQueues.add(lane.queue));
+    for (PartitionQueue queue : searchedQueues) {
+      if (!queues.contains(queue)
+          && stream.router.feedSearches.tryStartQuery(
+              key, mapSum, queue, stream.router.loop.getNowNs())) {
+        queues.add(queue);
+        newTokens.put(queue.partitionId, UNANSWERED_SEARCH);
+      }
+    }
     collecting = true;
     long recentNs = stream.router.loop.getNowNs() - MAX_TOKEN_HOLD_NS;
     for (PartitionQueue queue : queues) {
@@ -211,6 +230,9 @@ final class RequestFeed implements PartitionQueue.TokenListener {
       newTokens.put(queue.partitionId, token);
     } else {
       newTokens.remove(queue.partitionId);
+      if (searchedQueues.contains(queue) && !knownQueues.contains(queue)) {
+        queues.remove(queue);
+      }
     }
     completionTask.run();
   }
@@ -241,14 +263,19 @@ final class RequestFeed implements PartitionQueue.TokenListener {
 
   FeedToken createToken() {
     queues.forEach(queue -> queue.removeTokenListener(key, this));
-    stream
-        .getLanes()
-        .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));
-    destinationIds.forEach(id -> newTokens.putIfAbsent(id, FeedToken.NO_TOKEN));
+    stream.getLanes().forEach(lane -> requirePartition(lane.queue.partitionId));
+    destinationIds.forEach(this::requirePartition);
     return new FeedToken(
         newTokens,
         stream.locator.isBusy() || !queuesComplete ? 0 : topologySum,
         instanceId,
         countSecondaryReplies() + (mayDelayReply() ? 1 : 0));
+  }
+
+  /** Makes the next request ask the partition, whatever it has answered before. */
+  private void requirePartition(int partitionId) {
+    if (newTokens.getOrDefault(partitionId, UNANSWERED_SEARCH) == UNANSWERED_SEARCH) {
+      newTokens.put(partitionId, FeedToken.NO_TOKEN);
+    }
   }
 }

@@ -335,6 +335,35 @@ class FeedTest {
   }
 
   @Test
+  void aPartitionThatAnswersAfterTheReplyIsNotAskedByEveryRequest() {
+    cluster.crossSiteConditions = PathConditions.withDelay(90 * MS);
+    IngestRouter router = createRouter();
+    FeedToken token = postEvents(router, null, "a1");
+    assertThat(token.ownerTokens()).containsKey(remote.id);
+
+    for (int index = 0; index < 6; index++) {
+      token = postEvents(router, token, "a1");
+    }
+
+    assertThat(token.ownerTokens()).containsOnlyKeys(local.id);
+  }
+
+  @Test
+  void aGatewayThatKeepsPassingAnOutdatedTokenCausesOneSearchIn2Seconds() {
+    IngestRouter router = createRouter();
+    FeedToken first = postEvents(router, null, "a1");
+    FeedToken outdated = new FeedToken(first.ownerTokens(), 0, first.instanceId(), 0);
+    cluster.world.runFor(3_000 * MS);
+    long frameCount = cluster.getNode("b-1").getSentFrameCount();
+
+    for (long endNs = cluster.world.getTimeNs() + 3_500 * MS; cluster.world.getTimeNs() < endNs; ) {
+      postEvents(router, outdated, "a1");
+    }
+
+    assertThat(cluster.getNode("b-1").getSentFrameCount() - frameCount).isEqualTo(2);
+  }
+
+  @Test
   void confirmsRequestsThroughAnyNode() {
     List<IngestRouter> routers = List.of(createRouter(), createRouter());
     FeedToken token = postEvents(routers.get(0), null, "a1", "b1");
