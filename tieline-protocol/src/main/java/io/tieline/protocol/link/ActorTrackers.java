@@ -24,8 +24,11 @@ final class ActorTrackers {
   /** A topology change also changes the map, which repeats every look-up at once. */
   private static final long NOT_FOUND_RETRY_INTERVAL_NS = 5_000_000_000L;
 
-  /** How long after a topology change a copy may lack a later proof before it is located again. */
+  /** The time from a topology change to {@link #checkMoves}, and between its repetitions. */
   private static final long MOVE_CHECK_DELAY_NS = 500_000_000L;
+
+  /** The age of a proof from which its owner may be withholding the row, rather than be late. */
+  private static final long WITHHELD_AGE_NS = 5_000_000_000L;
 
   private static final int MAX_LOCATE_BATCH = 4_096;
 
@@ -40,6 +43,10 @@ final class ActorTrackers {
 
   private final Set<ActorTracker> trackersInLookup = new LinkedHashSet<>();
   private final Set<Subscription> newSubscriptions = new LinkedHashSet<>();
+
+  /** Those whose copy has had no proof from after {@link #topologyChangeNs}. */
+  private final Set<ActorTracker> unprovenTrackers = new LinkedHashSet<>();
+
   private List<Long> stableVersions = List.of();
   private long topologyChangeNs;
 
@@ -57,6 +64,7 @@ final class ActorTrackers {
         cache.getMap().getSites().stream().map(SiteMap::getStableVersion).toList();
     if (!versions.equals(stableVersions) && !trackers.isEmpty()) {
       topologyChangeNs = cache.loop.getNowNs();
+      unprovenTrackers.addAll(trackers.values());
       moveCheckTimer.cancel();
       moveCheckTimer.scheduleBy(topologyChangeNs + MOVE_CHECK_DELAY_NS);
     }
@@ -64,17 +72,33 @@ final class ActorTrackers {
   }
 
   /**
-   * A former owner that is cut off cannot say that an actor has left, so each actor without a proof
-   * from after the change is looked up once.
+   * An owner says that an actor has left, unless it is cut off or withholds its rows. So an actor
+   * without a proof from after the change is looked up once, as soon as either is likely. A proof
+   * that is only late causes no look-up, which would add to the load that delays it.
    */
   private void checkMoves() {
-    for (ActorTracker tracker : trackers.values()) {
-      ProofGroup group = tracker.copy == null ? null : tracker.copy.getGroup();
-      if (tracker.copy != null && (group == null || group.proof.timeNs() < topologyChangeNs)) {
-        tracker.mayHaveMoved = true;
-        requestLocation(tracker);
-      }
+    unprovenTrackers.removeIf(this::tryCompleteMoveCheck);
+    if (!unprovenTrackers.isEmpty() && !cache.isClosed()) {
+      moveCheckTimer.scheduleBy(cache.loop.getNowNs() + MOVE_CHECK_DELAY_NS);
     }
+  }
+
+  private boolean tryCompleteMoveCheck(ActorTracker tracker) {
+    Copy copy = tracker.copy;
+    ProofGroup group = copy == null ? null : copy.getGroup();
+    if (copy == null || (group != null && group.proof.timeNs() >= topologyChangeNs)) {
+      return true;
+    }
+    PinnedView pinnedView = cache.getMap().findPinnedView(tracker.address);
+    boolean mayBeWithheld =
+        (pinnedView == null || pinnedView.partitionId() != copy.table.partitionId)
+            && (group == null || group.proof.timeNs() < cache.loop.getNowNs() - WITHHELD_AGE_NS);
+    if (!mayBeWithheld && !copy.table.getPath().isEmpty()) {
+      return false;
+    }
+    tracker.mayHaveMoved = true;
+    requestLocation(tracker);
+    return true;
   }
 
   ActorTracker addObserver(ActorAddress address, ActorTracker.Observer observer) {
