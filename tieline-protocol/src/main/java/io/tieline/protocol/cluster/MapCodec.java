@@ -30,6 +30,7 @@ public final class MapCodec {
   private static final int HAS_RACKS = 4;
   private static final int HAS_EPOCH = 8;
   private static final int HAS_HOSTS = 16;
+  private static final int HAS_SLOW_NODES = 32;
 
   private MapCodec() {}
 
@@ -65,11 +66,18 @@ public final class MapCodec {
                 | HAS_SETTINGS
                 | HAS_RACKS
                 | HAS_HOSTS
-                | (hasEpoch ? HAS_EPOCH : 0))
+                | (hasEpoch ? HAS_EPOCH : 0)
+                | (site.slowNodes().isEmpty() ? 0 : HAS_SLOW_NODES))
         .writeList(site.nodes(), (writer, node) -> writer.writeString(node.rack()))
         .writeList(site.reservedPartitions(), MapCodec::writePartition);
     site.settings().write(site.summary().write(output));
-    return (hasEpoch ? site.epoch().write(output) : output)
+    if (hasEpoch) {
+      site.epoch().write(output);
+    }
+    if (!site.slowNodes().isEmpty()) {
+      output.writeList(site.slowNodes(), WireWriter::writeString);
+    }
+    return output
         .writeList(site.nodes(), MapCodec::writeHost)
         .writeList(site.epoch().idleNodes(), MapCodec::writeHost);
   }
@@ -98,7 +106,8 @@ public final class MapCodec {
             input.readList(MapCodec::readReservation),
             SiteSummary.read(input),
             (flags & HAS_SETTINGS) != 0 ? SiteSettings.read(input) : new SiteSettings(0, List.of()),
-            (flags & HAS_EPOCH) != 0 ? SiteEpoch.read(input) : SiteEpoch.INITIAL);
+            (flags & HAS_EPOCH) != 0 ? SiteEpoch.read(input) : SiteEpoch.INITIAL,
+            (flags & HAS_SLOW_NODES) != 0 ? input.readList(WireReader::readString) : List.of());
     return (flags & HAS_HOSTS) == 0
         ? site
         : site.withNodes(readDomains(input, site.nodes(), NodeInfo::withHost), drainingNodes)

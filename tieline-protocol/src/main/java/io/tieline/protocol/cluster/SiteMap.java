@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  *     confirms the absence of no actor
  * @param reservedPartitions groups whose creation has begun; they hold no actor, and their ids are
  *     taken. One without replicas only keeps the ids up to its own from being used again
+ * @param slowNodes the nodes that are too slow for work that others wait for
  */
 public record SiteMap(
     String name,
@@ -31,7 +32,8 @@ public record SiteMap(
     List<PartitionInfo> reservedPartitions,
     SiteSummary summary,
     SiteSettings settings,
-    SiteEpoch epoch) {
+    SiteEpoch epoch,
+    List<String> slowNodes) {
   private static final Comparator<PinnedView> VIEW_ORDER =
       Comparator.comparing((PinnedView view) -> view.address().type())
           .thenComparing(view -> view.address().id());
@@ -42,6 +44,7 @@ public record SiteMap(
     pinnedViews = pinnedViews.stream().sorted(VIEW_ORDER).toList();
     reservedPartitions = List.copyOf(reservedPartitions);
     drainingNodes = drainingNodes.stream().sorted().distinct().toList();
+    slowNodes = slowNodes.stream().sorted().toList();
   }
 
   /** Creates the map of a site that is loaded and has no change in progress. */
@@ -65,7 +68,8 @@ public record SiteMap(
         List.of(),
         SiteSummary.EMPTY,
         SiteSettings.INITIAL,
-        SiteEpoch.INITIAL);
+        SiteEpoch.INITIAL,
+        List.of());
   }
 
   public int getIndex() {
@@ -153,6 +157,10 @@ public record SiteMap(
     return copyMap(draft -> draft.epoch = newEpoch);
   }
 
+  public SiteMap withSlowNodes(List<String> newSlowNodes) {
+    return copyMap(draft -> draft.slowNodes = newSlowNodes);
+  }
+
   /** Returns whether {@link #nodes} belong to another site. */
   public boolean isHosted() {
     return !epoch.hostSite().isEmpty();
@@ -202,7 +210,8 @@ public record SiteMap(
         draft.reservedPartitions,
         draft.summary,
         draft.settings,
-        draft.epoch);
+        draft.epoch,
+        draft.slowNodes);
   }
 
   /** The components of a copy, which start as those of this map. */
@@ -219,5 +228,6 @@ public record SiteMap(
     SiteSummary summary = summary();
     SiteSettings settings = settings();
     SiteEpoch epoch = epoch();
+    List<String> slowNodes = slowNodes();
   }
 }

@@ -65,10 +65,17 @@ public final class RelayLayout {
             .filter(node -> !excludedNames.contains(node.name()))
             .limit(MAX_FULL_MESH_NODES)
             .toList();
-    return nodes.size() >= RELAY_COUNT
-            && nodes.size() * MAX_NODES_PER_DEDICATED_RELAY >= site.nodes().size()
-        ? nodes
-        : List.of();
+    List<NodeInfo> fastNodes =
+        nodes.stream().filter(node -> !site.slowNodes().contains(node.name())).toList();
+    if (canRelaySite(fastNodes, site)) {
+      return fastNodes;
+    }
+    return canRelaySite(nodes, site) ? nodes : List.of();
+  }
+
+  private static boolean canRelaySite(List<NodeInfo> relays, SiteMap site) {
+    return relays.size() >= RELAY_COUNT
+        && relays.size() * MAX_NODES_PER_DEDICATED_RELAY >= site.nodes().size();
   }
 
   /** Returns the number of relays in {@code site}, from the first, that hold pinned views. */

@@ -152,7 +152,8 @@ final class MapCopyTest {
             SiteVersions.create(2, index -> random.nextInt(9)),
             List.of(random.nextInt(2))),
         SiteSettings.INITIAL.withValues(Map.of("stale_after_ms", "1000"), version),
-        SiteEpoch.INITIAL);
+        SiteEpoch.INITIAL,
+        version % 2 == 0 ? List.of() : List.of("n" + version));
   }
 
   private List<Integer> selectNumbers(int size) {

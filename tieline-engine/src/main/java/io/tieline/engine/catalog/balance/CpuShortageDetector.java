@@ -1,21 +1,25 @@
 package io.tieline.engine.catalog.balance;
 
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
- * Finds the nodes whose event loops get a core much less often than the other nodes' do.
+ * Finds the nodes whose event loops get a core much less often than those of nodes with like work.
  *
- * <p>A wait for a core belongs to the machine, while CPU time would move with the partitions. Only
- * the difference from the site's median counts, so nothing moves when every machine is short of
- * CPU. See journal/slow-machines.md.
+ * <p>A wait for a core belongs to the machine, while CPU time would move with the work. Only the
+ * difference from the median counts, so nothing moves when every machine is short of CPU. The nodes
+ * with replicas have one median. The others, which may be the site's relays, have their own. See
+ * journal/slow-machines.md.
  */
 final class CpuShortageDetector {
   /** The share of the time in which a slow node does not wait, relative to the median node's. */
@@ -24,37 +28,38 @@ final class CpuShortageDetector {
   /** On cores that all nodes share, a node also waits longer just because it has more work. */
   private static final double MIN_RELATIVE_SLOWDOWN = 1.4;
 
-  private final SiteMap site;
   private final SiteObserver observer;
-  private final List<String> replicaNodes;
-  private final double medianWaitShare;
-  private final double medianSlowdown;
+
+  /** The sets of nodes that take over each other's work. */
+  private final List<List<String>> nodeSets;
+
+  /** By node that is short of CPU: the wait share with which it was compared. */
+  private final Map<String, Double> medianWaitShares = new HashMap<>();
 
   CpuShortageDetector(SiteMap site, SiteObserver observer) {
-    this.site = site;
     this.observer = observer;
-    replicaNodes =
-        site.listGroups().stream()
-            .flatMap(group -> group.replicas().stream())
-            .distinct()
-            .filter(observer::isReady)
+    List<List<String>> replicaSets =
+        site.listGroups().stream().map(PartitionInfo::replicas).toList();
+    List<String> replicaNodes = replicaSets.stream().flatMap(List::stream).distinct().toList();
+    List<String> spareNodes =
+        site.nodes().stream()
+            .map(NodeInfo::name)
+            .filter(name -> !replicaNodes.contains(name))
             .toList();
-    medianWaitShare = computeMedian(LoopUtilization::getWaitShare);
-    medianSlowdown = computeMedian(LoopUtilization::getSlowdown);
+    nodeSets = Stream.concat(replicaSets.stream(), Stream.of(spareNodes)).toList();
+    compareNodes(replicaNodes.stream().filter(observer::isReady).toList());
+    compareNodes(spareNodes.stream().filter(observer::isReady).toList());
   }
 
   boolean isShortOfCpu(String nodeName) {
-    LoopUtilization utilization = observer.getUtilization(nodeName);
-    return 1 - utilization.getWaitShare() < MAX_RELATIVE_AVAILABILITY * (1 - medianWaitShare)
-        && utilization.getSlowdown() > MIN_RELATIVE_SLOWDOWN * medianSlowdown;
+    return medianWaitShares.containsKey(nodeName);
   }
 
-  /** Returns the nodes that should own nothing, each with the reason. */
+  /** Returns the nodes that should give up their work, each with the reason. */
   Map<String, String> findSlowNodes() {
     Map<String, String> reasons = new LinkedHashMap<>();
     for (String name :
-        replicaNodes.stream()
-            .filter(this::isShortOfCpu)
+        medianWaitShares.keySet().stream()
             .sorted(Comparator.comparingDouble(name -> -getWaitShare(name)))
             .toList()) {
       if (observer.isSlow(name)
@@ -65,24 +70,36 @@ final class CpuShortageDetector {
                 Locale.ROOT,
                 "its event loop waits for a core %.0f%% of the time, and the median node's %.0f%%",
                 100 * getWaitShare(name),
-                100 * medianWaitShare));
+                100 * medianWaitShares.getOrDefault(name, 0.0)));
       }
     }
     return reasons;
   }
 
+  private void compareNodes(List<String> nodeNames) {
+    if (nodeNames.isEmpty()) {
+      return;
+    }
+    double medianWaitShare = computeMedian(nodeNames, LoopUtilization::getWaitShare);
+    double medianSlowdown = computeMedian(nodeNames, LoopUtilization::getSlowdown);
+    for (String name : nodeNames) {
+      if (1 - getWaitShare(name) < MAX_RELATIVE_AVAILABILITY * (1 - medianWaitShare)
+          && observer.getUtilization(name).getSlowdown() > MIN_RELATIVE_SLOWDOWN * medianSlowdown) {
+        medianWaitShares.put(name, medianWaitShare);
+      }
+    }
+  }
+
   /**
-   * A replica set takes over the partitions of one slow member at most. If most members are short
-   * of CPU, the set's own load is the likely cause.
+   * A set takes over the work of one slow member at most. If most members are short of CPU, the
+   * set's own load is the likely cause.
    */
   private boolean canPeersTakeOver(String nodeName, Set<String> newSlowNodes) {
-    return site.listGroups().stream()
-        .map(PartitionInfo::replicas)
-        .filter(replicas -> replicas.contains(nodeName))
-        .allMatch(replicas ->
-            replicas.stream()
-                    .noneMatch(name -> observer.isSlow(name) || newSlowNodes.contains(name))
-                && 2 * replicas.stream().filter(this::isShortOfCpu).count() < replicas.size());
+    return nodeSets.stream()
+        .filter(members -> members.contains(nodeName))
+        .allMatch(members ->
+            members.stream().noneMatch(name -> observer.isSlow(name) || newSlowNodes.contains(name))
+                && 2 * members.stream().filter(this::isShortOfCpu).count() < members.size());
   }
 
   /** The loop then competes with its own process's compiler, as it would on any other machine. */
@@ -95,10 +112,8 @@ final class CpuShortageDetector {
     return observer.getUtilization(nodeName).getWaitShare();
   }
 
-  private double computeMedian(ToDoubleFunction<LoopUtilization> figure) {
-    return replicaNodes.isEmpty()
-        ? 1
-        : LoopUtilization.computeMedian(
-            replicaNodes.stream().map(observer::getUtilization).mapToDouble(figure).toArray());
+  private double computeMedian(List<String> nodeNames, ToDoubleFunction<LoopUtilization> figure) {
+    return LoopUtilization.computeMedian(
+        nodeNames.stream().map(observer::getUtilization).mapToDouble(figure).toArray());
   }
 }

@@ -9,6 +9,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
 import io.tieline.protocol.cluster.SiteSettings;
+import io.tieline.protocol.link.RelayLayout;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
@@ -162,7 +163,10 @@ public final class SiteController {
     long featureLevel =
         Math.max(site.settings().featureLevel(), termObserver.getCommonFeatureLevel(site));
     List<NodeInfo> nodes = termObserver.listConfiguredNodes(site);
+    // Only the relays of a large site depend on this list.
+    List<String> slowNodes = RelayLayout.isLarge(site) ? termObserver.listSlowNodes() : List.of();
     if (moves.isEmpty()
+        && slowNodes.equals(site.slowNodes())
         && nodes.equals(site.nodes())
         && featureLevel == site.settings().featureLevel()) {
       reconcileGroups(site, termObserver, isReturnAllowed(site) && !termObserver.isAtPeak());
@@ -172,6 +176,7 @@ public final class SiteController {
     SiteMap changed =
         site.withVersion(site.version() + 1)
             .withNodes(nodes, site.drainingNodes())
+            .withSlowNodes(slowNodes)
             .withSettings(new SiteSettings(featureLevel, site.settings().changes()));
     for (MovePlanner.Move move : moves) {
       changed = changed.withGroup(move.group());

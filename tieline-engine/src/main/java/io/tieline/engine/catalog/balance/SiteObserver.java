@@ -207,6 +207,11 @@ final class SiteObserver {
     return (status != null && status.slow()) || cpuShortages.containsKey(nodeName);
   }
 
+  /** Returns the slow nodes in order. One that has stopped answering keeps its state. */
+  List<String> listSlowNodes() {
+    return slowStartsNs.keySet().stream().sorted().toList();
+  }
+
   boolean isPersistentlySlow(String nodeName) {
     return roundTimeNs - slowStartsNs.getOrDefault(nodeName, roundTimeNs)
         >= PERSISTENTLY_SLOW_AFTER_NS;

@@ -112,7 +112,8 @@ public final class PlacementPlanner {
         List.of(),
         SiteSummary.EMPTY,
         SiteSettings.INITIAL,
-        SiteEpoch.INITIAL);
+        SiteEpoch.INITIAL,
+        List.of());
   }
 
   /** Returns, for each owner that {@code sourceCount} needs, its replica set with it first. */
