@@ -16,8 +16,11 @@ final class Delivery {
   /** Takes the id of a refused event that the source will read again; null if it cannot. */
   final @Nullable Consumer<String> deferralListener;
 
-  /** Collects the ids that the topology lacks; null unless the messages are replayed. */
-  final @Nullable IdFilter unknownIds;
+  /**
+   * Takes over a valid event whose source the topology lacks, and must call {@link
+   * PendingEvent#finishDelivery} once a later process would find it. Null if such events are lost.
+   */
+  @Nullable Consumer<PendingEvent> unknownListener;
 
   /** Null unless the message is from an MQTT broker. */
   final @Nullable DeferrableMessage message;
@@ -26,40 +29,50 @@ final class Delivery {
   volatile ReceiptProof proof = NO_PROOF;
 
   private boolean skipped;
+  private boolean replay;
+  private boolean retry;
 
   Delivery(Runnable completionTask) {
-    this(completionTask, null, null, null);
+    this(completionTask, null, null);
   }
 
   private Delivery(
       Runnable completionTask,
       @Nullable Consumer<String> deferralListener,
-      @Nullable IdFilter unknownIds,
       @Nullable DeferrableMessage message) {
     this.message = message;
     this.completionTask = completionTask;
     this.deferralListener = deferralListener;
-    this.unknownIds = unknownIds;
   }
 
   static Delivery forReplayableMessages(
       Runnable completionTask, Consumer<String> deferralListener) {
-    return new Delivery(completionTask, deferralListener, null, null);
+    return new Delivery(completionTask, deferralListener, null);
   }
 
   static Delivery forSkippedMessages(
       Runnable completionTask, @Nullable Consumer<String> deferralListener) {
-    Delivery delivery = new Delivery(completionTask, deferralListener, null, null);
+    Delivery delivery = new Delivery(completionTask, deferralListener, null);
     delivery.skipped = true;
     return delivery;
   }
 
-  static Delivery forReplay(Runnable completionTask, IdFilter unknownIds) {
-    return new Delivery(completionTask, null, unknownIds, null);
+  static Delivery forReplay(Runnable completionTask, Consumer<PendingEvent> unknownListener) {
+    Delivery delivery = new Delivery(completionTask);
+    delivery.replay = true;
+    delivery.unknownListener = unknownListener;
+    return delivery;
+  }
+
+  /** A replay of events that were already counted as unknown. */
+  static Delivery forRetry(Runnable completionTask, Consumer<PendingEvent> unknownListener) {
+    Delivery delivery = forReplay(completionTask, unknownListener);
+    delivery.retry = true;
+    return delivery;
   }
 
   static Delivery forDeferrableMessage(DeferrableMessage message) {
-    return new Delivery(message::markComplete, id -> message.requireReplay(), null, message);
+    return new Delivery(message::markComplete, id -> message.requireReplay(), message);
   }
 
   /** Returns whether the source can read the events again, and so may drop them from memory. */
@@ -68,7 +81,11 @@ final class Delivery {
   }
 
   boolean isReplay() {
-    return unknownIds != null;
+    return replay;
+  }
+
+  boolean isRetry() {
+    return retry;
   }
 
   /** Returns whether the feed's marks cover the messages. */

@@ -477,6 +477,8 @@ public final class KafkaSource implements Source {
         Delivery.forReplayableMessages(
             () -> unansweredRuns.remove(runNumber),
             id -> replay.deferEvent(id, startOffset, endOffset));
+    delivery.unknownListener =
+        replay.createUnknownListener(startOffset, endOffset, sink.getTopologyRevision());
     long firstCurrentOffset =
         monitor.findFirstCurrentOffset(partition, EventWriter.createFeedMark());
     for (ConsumerRecord<byte[], byte[]> record : records) {

@@ -11,8 +11,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -80,6 +83,9 @@ final class LossReplayer implements AutoCloseable {
     List<SiteEpoch.Loss> losses = sink.listLosses();
     long topologyRevision = sink.getTopologyRevision();
     long nowUnixMs = System.currentTimeMillis();
+    for (PartitionReplay replay : replays.values()) {
+      writeProbes(replay, topologyRevision);
+    }
     positions.forEach((partition, position) -> {
       PartitionReplay replay = getReplay(partition);
       replay.addLosses(losses, position, nowUnixMs);
@@ -102,6 +108,34 @@ final class LossReplayer implements AutoCloseable {
     }
     if (replays.values().stream().noneMatch(PartitionReplay::hasUnreadSkippedRecords)) {
       sink.finishSkippedBacklog();
+    }
+  }
+
+  private void writeProbes(PartitionReplay replay, long topologyRevision)
+      throws InterruptedException {
+    UnknownRecords records = replay.unknownRecords;
+    List<UnknownRecords.Probe> probes = records.listDueProbes(topologyRevision);
+    OptionalLong startOffset = probes.stream().mapToLong(UnknownRecords.Probe::startOffset).min();
+    if (startOffset.isEmpty() || !replay.removals.loadRemovals(startOffset.getAsLong())) {
+      return;
+    }
+    for (UnknownRecords.Probe probe : probes) {
+      String id = probe.event().id();
+      records.startProbe(id, topologyRevision);
+      if (replay.removals.precedesRemoval(id, probe.startOffset())) {
+        // The event may be of a former device. A pass decides that for each record.
+        records.finishProbe(id, false);
+      } else {
+        AtomicBoolean unknown = new AtomicBoolean();
+        sink.retryEvent(
+            probe.event(),
+            Delivery.forRetry(
+                () -> records.finishProbe(id, unknown.get()),
+                event -> {
+                  unknown.set(true);
+                  event.finishDelivery();
+                }));
+      }
     }
   }
 
@@ -198,15 +232,21 @@ final class LossReplayer implements AutoCloseable {
     for (TopicPartition partition : records.partitions()) {
       PartitionReplay replay = getReplay(partition);
       ReplayRange range = replay.getRunningRange();
-      Delivery delivery =
-          Delivery.forReplay(() -> pendingPartitions.remove(partition), replay.getUnknownIds());
       List<ConsumerRecord<byte[], byte[]>> run = records.records(partition);
       long startOffset = run.getFirst().offset();
       long endOffset = run.getLast().offset() + 1;
+      Consumer<PendingEvent> unknownListener =
+          replay.createUnknownListener(startOffset, endOffset, sink.getTopologyRevision());
+      Runnable completionTask = () -> pendingPartitions.remove(partition);
+      Delivery delivery =
+          replay.isRetrying()
+              ? Delivery.forRetry(completionTask, unknownListener)
+              : Delivery.forReplay(completionTask, unknownListener);
       delivery.addReference();
       Delivery firstDelivery =
           Delivery.forSkippedMessages(
               delivery::removeReference, id -> replay.deferEvent(id, startOffset, endOffset));
+      firstDelivery.unknownListener = unknownListener;
       for (ConsumerRecord<byte[], byte[]> record : run) {
         long offset = record.offset();
         if (replay.isSkipped(offset)) {

@@ -284,13 +284,15 @@ public final class MessageSink implements AutoCloseable {
   }
 
   /**
-   * Writes a deferred batch as backfill, and runs {@code completionTask} after its last result.
+   * Writes a deferred batch as backfill, and takes over the reference of {@code delivery}.
    * Returns false, without an effect, while the cluster is being asked for its removals.
    */
-  boolean replayBatch(byte[] payload, Runnable completionTask) throws InterruptedException {
-    Delivery delivery = Delivery.forReplay(completionTask, new IdFilter());
+  boolean replayBatch(byte[] payload, Delivery delivery) throws InterruptedException {
     try {
       List<PendingEvent> events = batchCodec.decodeBatch(payload, delivery);
+      if (delivery.isRetry()) {
+        delivery.proof = ReceiptProof.ABSENT_SOURCE;
+      }
       ObsoleteFilter filter = readdedSources.pollReplayFilter(delivery.proof);
       if (filter == null) {
         return false;
@@ -309,10 +311,17 @@ public final class MessageSink implements AutoCloseable {
     return true;
   }
 
+  /** Writes {@code event} again as backfill, which takes over the reference of {@code delivery}. */
+  void retryEvent(PendingEvent event, Delivery delivery) throws InterruptedException {
+    delivery.proof = event.delivery().proof;
+    writeEvent(event.toBackfill(delivery));
+  }
+
   private void writeDelayedEvent(PendingEvent event, ObsoleteFilter filter)
       throws InterruptedException {
     if (filter.test(event.id(), event.delivery().proof)) {
       recordFinalResult(event, EventResult.UNKNOWN_SOURCE, ResultListener.NO_PARTITION);
+      event.finishDelivery();
     } else {
       writeEvent(event);
     }
@@ -585,17 +594,22 @@ public final class MessageSink implements AutoCloseable {
     }
     if (result.isRetryable()) {
       refusedEvents.addEvent(event);
+      return;
+    }
+    recordFinalResult(event, result, partitionId);
+    Consumer<PendingEvent> unknownListener = event.delivery().unknownListener;
+    if (result == EventResult.UNKNOWN_SOURCE && unknownListener != null && !event.isInvalid()) {
+      unknownListener.accept(event);
     } else {
-      recordFinalResult(event, result, partitionId);
+      event.finishDelivery();
     }
   }
 
   private void recordFinalResult(PendingEvent event, EventResult result, int partitionId) {
     if (result == EventResult.UNKNOWN_SOURCE) {
       acknowledgingSites.recordAcknowledgement(event.idHash(), NO_SITE);
-      IdFilter unknownIds = event.delivery().unknownIds;
-      if (unknownIds != null) {
-        unknownIds.addId(event.id());
+      if (event.delivery().isRetry()) {
+        return;
       }
     }
     if (result.isAcknowledged()) {
@@ -615,11 +629,6 @@ public final class MessageSink implements AutoCloseable {
               + ": "
               + result.name().toLowerCase(Locale.ROOT));
     }
-    DeferrableMessage message = event.delivery().message;
-    if (message != null) {
-      message.recordResult(event);
-    }
-    event.delivery().removeReference();
   }
 
   @Override

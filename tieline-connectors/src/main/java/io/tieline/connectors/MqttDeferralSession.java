@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A second persistent session, whose unacknowledged messages store the events that wait for an
- * unreachable owner. It publishes them to a topic of its own. None of its failures stops the
+ * A further persistent session, whose unacknowledged messages store the events that wait for an
+ * unreachable owner, or for their source's addition. It publishes them to a topic of its own. None of its failures stops the
  * source.
  */
 final class MqttDeferralSession {
@@ -48,6 +48,7 @@ final class MqttDeferralSession {
   private final String clientId;
   private final String markTopic;
   private final String topic;
+  private final String failureEffect;
   private final Vertx vertx = MqttClients.createVertx();
   private final Context context = vertx.getOrCreateContext();
   private volatile @Nullable Connection connection;
@@ -63,11 +64,14 @@ final class MqttDeferralSession {
   private long maxPacketBytes = MAX_PACKET_BYTES;
   private int largestBatchBytes;
 
-  MqttDeferralSession(MqttSource.Options options, String markTopic) {
+  /** {@code name} ends the client id and the topic. {@code failureEffect} starts each warning. */
+  MqttDeferralSession(
+      MqttSource.Options options, String markTopic, String name, String failureEffect) {
+    this.failureEffect = failureEffect;
     this.options = options;
     this.markTopic = markTopic;
-    clientId = options.clientId() + "-deferred";
-    topic = markTopic + "/deferred";
+    clientId = options.clientId() + "-" + name;
+    topic = markTopic + "/" + name;
   }
 
   /** Only the first call has an effect. */
@@ -81,6 +85,11 @@ final class MqttDeferralSession {
 
   @Nullable Connection getConnection() {
     return connection;
+  }
+
+  /** Returns whether the broker has given this client id a session of its own. */
+  boolean hasOwnSession() {
+    return subscribed && !sharesMainSession;
   }
 
   boolean isKnownEmpty() {
@@ -227,7 +236,8 @@ final class MqttDeferralSession {
     if (!closed && !cause.equals(loggedFailure)) {
       loggedFailure = cause;
       LOGGER.warn(
-          "an unreachable site can pause this source while the client id '{}' cannot use the topic {}: {}",
+          "{} while the client id '{}' cannot use the topic {}: {}",
+          failureEffect,
           clientId,
           topic,
           ControlCharacters.replaceAll(cause));

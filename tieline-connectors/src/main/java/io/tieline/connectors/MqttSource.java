@@ -141,9 +141,12 @@ public final class MqttSource implements Source {
   private final MqttMarks marks;
   private final IdleFilterDetector idleFilters;
   private final AtomicInteger replayedBytes = new AtomicInteger();
+  private final UnknownBatches unknownBatches;
+  private final int inboxBytes =
+      (int) Math.min(MAX_INBOX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_INBOX_RATIO);
   private final MqttInbox inbox =
       new MqttInbox(
-          (int) Math.min(MAX_INBOX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_INBOX_RATIO),
+          inboxBytes,
           Runtime.getRuntime().maxMemory() / HEAP_TO_PAYLOAD_RATIO);
 
   /** The connection of the inbox's entries that are being handled. */
@@ -159,6 +162,18 @@ public final class MqttSource implements Source {
     this.options = options;
     this.sink = sink;
     marks = new MqttMarks(sink, options.clientId(), options.brokerQueueLimit());
+    unknownBatches =
+        new UnknownBatches(
+            sink.batchCodec,
+            sink::replayBatch,
+            cause ->
+                sink.statistics.recordWarning(
+                    Warning.DISCARDED_UNKNOWN,
+                    1,
+                    () -> "events of unknown sources are lost: " + cause),
+            Math.min(options.brokerQueueLimit(), RECEIVE_MAXIMUM) / 4 * 3,
+            inboxBytes,
+            System.nanoTime());
     idleFilters =
         new IdleFilterDetector(
             options.topicFilters(),
@@ -167,7 +182,12 @@ public final class MqttSource implements Source {
 
   @Override
   public void run() throws IOException, InterruptedException {
-    MqttDeferralSession deferralSession = new MqttDeferralSession(options, marks.getTopic());
+    MqttDeferralSession deferralSession = 
+        new MqttDeferralSession(
+            options, marks.getTopic(), "deferred", "an unreachable site can pause this source");
+    MqttDeferralSession unknownSession =
+        new MqttDeferralSession(
+            options, marks.getTopic(), "unknown", "the events of unknown sources are lost");
     MqttDeferrer deferrer =
         new MqttDeferrer(sink.batchCodec, deferralSession::reportFailure, System.nanoTime());
     MqttSession session =
@@ -185,6 +205,11 @@ public final class MqttSource implements Source {
         if (deferralConnection != null) {
           replayBatches(deferrer, deferralConnection.batches());
         }
+        if (deferralSession.hasOwnSession()) {
+          unknownSession.start();
+        }
+        unknownBatches.processBatches(
+            unknownSession.getConnection(), sink.getTopologyRevision(), System.nanoTime());
         if (sink.resendRefusedEvents()) {
           switch (inbox.pollEntry(RECEIVE_TIMEOUT_MS)) {
             case MqttInbox.Connected connected -> handleConnection(connected);
@@ -208,6 +233,7 @@ public final class MqttSource implements Source {
       sink.flushEvents();
       deferrer.finishTransfer();
       deferralSession.close();
+      unknownSession.close();
       session.close();
     }
   }
@@ -220,6 +246,7 @@ public final class MqttSource implements Source {
   private void handleConnection(MqttInbox.Connected connected) {
     connection = connected.connection();
     subscribed = false;
+    unknownBatches.resetTimeout(System.nanoTime());
     marks.onConnected(connected.sessionPresent(), connected.retainAvailable());
   }
 
@@ -235,10 +262,12 @@ public final class MqttSource implements Source {
       boolean written =
           sink.replayBatch(
               batch.payload(),
-              () -> {
-                batch.acknowledgement().run();
-                replayedBytes.addAndGet(-byteCount);
-              });
+              Delivery.forReplay(
+                  () -> {
+                    batch.acknowledgement().run();
+                    replayedBytes.addAndGet(-byteCount);
+                  },
+                  unknownBatches.createListener(sink.getTopologyRevision())));
       waitingBatch = written ? null : batch;
       if (!written) {
         return;
@@ -261,6 +290,7 @@ public final class MqttSource implements Source {
             .execute(delivery::removeReference);
       }
     } else {
+      delivery.unknownListener = unknownBatches.createListener(sink.getTopologyRevision());
       writeEvents(message, delivery);
     }
     delivery.removeReference();

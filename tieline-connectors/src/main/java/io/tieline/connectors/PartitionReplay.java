@@ -4,10 +4,8 @@ import io.tieline.protocol.cluster.SiteEpoch;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -17,18 +15,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which records of one Kafka partition are written again, one pass at a time.
  *
- * <p>A pass follows a takeover, a corrupt batch, or events that the client refused. A lost site may
- * have added meters that its successor lacks until an operator repeats the change. So the unknown
- * meters of a pass get another after each topology change, for a day.
+ * <p>A pass follows a takeover, a corrupt batch, events that the client refused, or the addition of
+ * meters that were unknown; see {@link UnknownRecords}.
  */
 final class PartitionReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplay.class);
-  private static final long RETRY_PERIOD_MS = TimeUnit.DAYS.toMillis(1);
-  private static final Pattern RETRY_METADATA =
-      Pattern.compile(" retry=([0-9]{1,18}):([0-9]{1,18}):([0-9]{1,18}):(\\S+)");
 
   final RemovalHistory removals;
   final CorruptRanges corruptRanges;
+  final UnknownRecords unknownRecords;
   private final TopicPartition partition;
   private final OffsetHistory history;
 
@@ -47,13 +42,7 @@ final class PartitionReplay {
   /** The first offset of the refused events that the running pass writes. */
   private long runningRefusedOffset = Long.MAX_VALUE;
 
-  private IdFilter unknownIds = new IdFilter();
-  private long runningTopologyRevision;
-
-  private @Nullable ReplayRange retryRange;
-  private @Nullable ReplayRange runningRetryRange;
-  private long retryTopologyRevision = -1;
-  private long retryEndUnixMs;
+  private boolean retrying;
 
   /** The source reads from {@code committed}, or else from the first record. */
   PartitionReplay(
@@ -67,15 +56,7 @@ final class PartitionReplay {
     history = new OffsetHistory(metadata, knownLosses);
     removals = new RemovalHistory(metadata, removalReader);
     corruptRanges = new CorruptRanges(metadata);
-    Matcher matcher = RETRY_METADATA.matcher(metadata);
-    if (matcher.find()) {
-      retryEndUnixMs = Long.parseLong(matcher.group(1));
-      retryRange =
-          new ReplayRange(
-              Long.parseLong(matcher.group(2)),
-              Long.parseLong(matcher.group(3)),
-              IdFilter.parse(matcher.group(4)));
-    }
+    unknownRecords = new UnknownRecords(metadata);
   }
 
   /** Queues a pass up to {@code position} for those of {@code losses} that are new. */
@@ -85,7 +66,7 @@ final class PartitionReplay {
       lostRange =
           new ReplayRange(startOffset.getAsLong(), position, new IdFilter(), true)
               .mergeWith(lostRange);
-      retryEndUnixMs = nowUnixMs + RETRY_PERIOD_MS;
+      unknownRecords.restartRetryPeriod(position, nowUnixMs);
       LOGGER.warn(
           "a site has been taken over, so {} is replayed from offset {} to {}",
           partition,
@@ -141,22 +122,17 @@ final class PartitionReplay {
       return null;
     }
     ReplayRange range = refusedRange == null ? lostRange : refusedRange.mergeWith(lostRange);
-    if (retryRange != null && topologyRevision != retryTopologyRevision) {
-      range = retryRange.mergeWith(range);
-      runningRetryRange = retryRange;
-      retryRange = null;
-    } else if (nowUnixMs > retryEndUnixMs) {
-      retryRange = null;
+    if (range == null) {
+      // Merged with another pass, these would write all records between the two again.
+      range = corruptRanges.startAttempt();
     }
     if (range == null) {
-      // Merged with another pass, it would write all records between the two again.
-      range = corruptRanges.startAttempt();
+      range = unknownRecords.startPass(topologyRevision, nowUnixMs);
+      retrying = range != null;
     }
     if (range != null) {
       runningRange = range.truncateTo(position);
       runningRefusedOffset = getFirstRefusedOffset();
-      runningTopologyRevision = topologyRevision;
-      unknownIds = new IdFilter();
       lostRange = null;
       refusedRange = null;
       history.limitMarks(runningRange.startOffset());
@@ -182,23 +158,36 @@ final class PartitionReplay {
                 || (range.afterLoss() && (offset < firstOwnOffset || lossFilter.test(id))));
   }
 
-  /** Returns the set to which the running pass adds the ids that the topology lacks. */
-  IdFilter getUnknownIds() {
-    return unknownIds;
+  /** Returns whether the running pass writes records that were unknown before. */
+  boolean isRetrying() {
+    return retrying;
+  }
+
+  /**
+   * Returns the {@link Delivery#unknownListener} for the records between the offsets, which are
+   * written at or after {@code topologyRevision}.
+   */
+  Consumer<PendingEvent> createUnknownListener(
+      long startOffset, long endOffset, long topologyRevision) {
+    return event -> {
+      if (!event.delivery().isRetry()) {
+        unknownRecords.startRetryPeriod(endOffset, System.currentTimeMillis());
+      }
+      unknownRecords.addEvent(
+          new UnknownRecords.Probe(event, startOffset, endOffset), topologyRevision);
+      event.finishDelivery();
+    };
   }
 
   /** Records that every event of the running pass has its result. */
   void finishPass() {
-    ReplayRange range = Objects.requireNonNull(runningRange);
-    if (!unknownIds.isEmpty()) {
-      retryRange =
-          new ReplayRange(range.startOffset(), range.endOffset(), unknownIds).mergeWith(retryRange);
-      retryTopologyRevision = runningTopologyRevision;
+    if (retrying) {
+      unknownRecords.finishPass();
     }
+    retrying = false;
     corruptRanges.finishAttempt();
     skippedRange = null;
     runningRange = null;
-    runningRetryRange = null;
     runningRefusedOffset = Long.MAX_VALUE;
     if (lostRange == null) {
       history.finishReplay();
@@ -223,20 +212,9 @@ final class PartitionReplay {
   /** Records that every record below {@code offset} has its result, and returns its metadata. */
   String markOffset(long nowUnixMs, long offset) {
     history.addMark(nowUnixMs, offset);
-    // A later process must repeat a retry that this one has only started.
-    ReplayRange range = runningRetryRange == null ? retryRange : runningRetryRange;
     return history.formatMetadata(nowUnixMs)
         + removals.formatMetadata()
         + corruptRanges.formatMetadata()
-        + (range == null
-            ? ""
-            : " retry="
-                + retryEndUnixMs
-                + ":"
-                + range.startOffset()
-                + ":"
-                + range.endOffset()
-                + ":"
-                + range.ids());
+        + unknownRecords.formatMetadata();
   }
 }

@@ -55,6 +55,20 @@ record PendingEvent(
     return !current && delivery.isInOrder();
   }
 
+  /** Records that the broker need not send this event again. */
+  void finishDelivery() {
+    if (delivery.message != null) {
+      delivery.message.recordResult(this);
+    }
+    delivery.removeReference();
+  }
+
+  /** Returns a copy that {@code newDelivery} writes as backfill. */
+  PendingEvent toBackfill(Delivery newDelivery) {
+    return new PendingEvent(
+        number, id, generation, sequence, timestampMs, measuredMs, fields, false, newDelivery, origin);
+  }
+
   PendingEvent toCurrent() {
     return new PendingEvent(
         number, id, generation, sequence, timestampMs, measuredMs, fields, true, delivery, origin);

@@ -146,7 +146,6 @@ final class ReaddedSources {
   private static ObsoleteFilter createFilter(List<ActorRemoval> removals) {
     Map<String, List<ActorRemoval>> removalsById =
         removals.stream()
-            .filter(removal -> !removal.nextAddition().equals(ActorRemoval.Addition.UNKNOWN))
             .collect(Collectors.groupingBy(removal -> removal.address().id()));
     return (id, proof) ->
         removalsById.getOrDefault(id, List.of()).stream()

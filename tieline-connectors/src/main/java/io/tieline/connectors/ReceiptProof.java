@@ -9,6 +9,12 @@ import java.util.List;
 
 /** What the catalogs have answered after a source received some messages. Thread-safe. */
 final class ReceiptProof {
+  /**
+   * For events whose source was unknown after they arrived. They are taken for those of a former
+   * device if the source has been removed at all, whether or not it has been added again.
+   */
+  static final ReceiptProof ABSENT_SOURCE = new ReceiptProof(0);
+
   private final List<Integer> siteIndexes = new ArrayList<>();
 
   /** The highest known topology version, so that a site which has lost a change proves nothing. */
@@ -26,13 +32,18 @@ final class ReceiptProof {
 
   /** Returns false if {@link #precedes} holds for no addition up to {@code topologyVersion}. */
   synchronized boolean mayPrecede(long topologyVersion) {
-    return !siteIndexes.isEmpty() && maxVersion < topologyVersion - 1;
+    return isAbsentSource() || (!siteIndexes.isEmpty() && maxVersion < topologyVersion - 1);
   }
 
   /** Each site of an addition publishes the version below it before any of them applies it. */
   synchronized boolean precedes(ActorRemoval.Addition addition) {
-    return mayPrecede(addition.topologyVersion())
-        && !Collections.disjoint(siteIndexes, addition.siteIndexes());
+    return isAbsentSource()
+        || (mayPrecede(addition.topologyVersion())
+            && !Collections.disjoint(siteIndexes, addition.siteIndexes()));
+  }
+
+  private boolean isAbsentSource() {
+    return equals(ABSENT_SOURCE);
   }
 
   synchronized void write(WireWriter output) {

@@ -22,6 +22,13 @@ record ReplayRange(long startOffset, long endOffset, IdFilter ids, boolean after
             afterLoss || other.afterLoss);
   }
 
+  /** Returns the part from {@code offset} on, or null if that is empty. */
+  @Nullable ReplayRange skipTo(long offset) {
+    return offset >= endOffset
+        ? null
+        : new ReplayRange(Math.max(startOffset, offset), endOffset, ids, afterLoss);
+  }
+
   ReplayRange truncateTo(long offset) {
     return new ReplayRange(
         Math.min(startOffset, offset), Math.min(endOffset, offset), ids, afterLoss);

@@ -45,6 +45,7 @@ final class SkippedZeros {
         Delivery.forSkippedMessages(
             backlogDelivery::removeReference, recordDelivery.deferralListener);
     delivery.proof = recordDelivery.proof;
+    delivery.unknownListener = recordDelivery.unknownListener;
     return delivery;
   }
 

@@ -55,10 +55,13 @@ final class PartitionReplayTest {
   void unknownMetersAreReplayedAgainAfterATopologyChangeOrARestart() {
     replay.addLosses(LOSSES, 600, NOW_UNIX_MS);
     startPass(replay, 600, 0);
-    replay.getUnknownIds().addId("N");
+    replay.createUnknownListener(500, 600, 0).accept(UnknownRecordsTest.createEvent("N"));
     replay.finishPass();
+    assertThat(replay.unknownRecords.listDueProbes(0)).isEmpty();
     assertThat(replay.startPass(700, 0, NOW_UNIX_MS)).isNull();
 
+    assertThat(replay.unknownRecords.listDueProbes(1)).hasSize(1);
+    replay.unknownRecords.finishProbe("N", false);
     ReplayRange repeated = startPass(replay, 700, 1);
     PartitionReplay successor =
         createReplay(new OffsetAndMetadata(700, replay.markOffset(NOW_UNIX_MS, 700)), LOSSES);

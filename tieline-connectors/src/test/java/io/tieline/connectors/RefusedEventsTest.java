@@ -23,7 +23,7 @@ final class RefusedEventsTest {
     addEvent(3, "A", true, replayable);
     addEvent(1, "A", true, replayable);
     addEvent(4, "B", false, replayable);
-    addEvent(5, "C", false, Delivery.forReplay(() -> {}, new IdFilter()));
+    addEvent(5, "C", false, Delivery.forReplay(() -> {}, PendingEvent::finishDelivery));
 
     assertThat(events.isFull()).isFalse();
     assertThat(events.removeEvents())

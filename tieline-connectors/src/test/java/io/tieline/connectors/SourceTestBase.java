@@ -127,6 +127,37 @@ abstract class SourceTestBase extends ClusterTestBase {
     checkMappedId();
   }
 
+  @Test
+  @Tag("slow")
+  void savesTheReadingsOfUnknownMetersOnceTheyAreAdded() throws Exception {
+    RunningSource first = new RunningSource(this::createSource);
+    waitUntilFresh();
+    for (int number = 1; number <= 3; number++) {
+      for (String meterId : List.of("M3", "M4", "M5")) {
+        publishMessage(
+            "{\"meter_id\": \"%s\", \"timestamp_ms\": %d, \"sequence\": %d, \"power_w\": 1}"
+                .formatted(meterId, System.currentTimeMillis(), number));
+      }
+    }
+    waitUntil(() -> assertThat(first.sink.getCounts().rejectedCount()).isEqualTo(9));
+    long knownCount = 2 * sequence;
+
+    applyMeters("M1", "M2", "M3");
+    waitUntil(
+        () -> assertThat(getTransformer().getField("reading_count")).isEqualTo(knownCount + 3));
+    first.stop();
+    assertThat(first.sink.getCounts().rejectedCount()).isEqualTo(9);
+
+    applyMeters("M1", "M2", "M3", "M4");
+    RunningSource second = new RunningSource(this::createSource);
+    waitUntil(
+        () -> assertThat(getTransformer().getField("reading_count")).isEqualTo(knownCount + 6));
+    applyMeters("M1", "M2", "M3", "M4", "M5");
+    waitUntil(
+        () -> assertThat(getTransformer().getField("reading_count")).isEqualTo(knownCount + 9));
+    second.stop();
+  }
+
   private void checkMappedId() throws Exception {
     applyMeters("M1", "M3");
     mapIdFromMessageKey();

@@ -31,7 +31,9 @@ public record SourceReport(
     IDLE_FILTER,
 
     /** A Kafka offset is in a batch that fails its checksum. */
-    CORRUPT_RECORD
+    CORRUPT_RECORD,
+    /** An MQTT source could not keep events whose sources the topology lacks. */
+    DISCARDED_UNKNOWN
   }
 
   public static SourceReport read(WireReader input) {

@@ -1,0 +1,242 @@
+package io.tieline.connectors;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the MQTT events whose sources the topology lacks, as the unacknowledged batches of a {@link
+ * MqttDeferralSession} of their own. An event's message is acknowledged once its batch has arrived
+ * there.
+ *
+ * <p>A round writes all batches again, after a topology change or to merge small ones. The events
+ * that are still unknown then get new batches, because MQTT acknowledges only in order. Any thread
+ * may call {@link #createListener} and its result; the source's thread calls the rest.
+ */
+final class UnknownBatches {
+  /** Writes the events of a batch, like {@link MessageSink#replayBatch}. */
+  interface BatchWriter {
+    boolean writeBatch(byte[] payload, Delivery delivery) throws InterruptedException;
+  }
+
+  /** A broker that has not stored an event by then must not hold back the later messages. */
+  static final long STORE_TIMEOUT_NS = 3_000_000_000L;
+
+  private static final long TRANSFER_INTERVAL_NS = 50_000_000L;
+
+  /** A round is followed by a pause of this many times its duration. */
+  private static final int PAUSE_FACTOR = 3;
+
+  private static final int MAX_REPLAYED_BYTES = 512 << 10;
+  private static final long NO_REVISION = -1;
+
+  /** {@code topologyRevision} precedes the write that found the source unknown. */
+  private record Entry(PendingEvent event, long topologyRevision) {}
+
+  private record Transfer(
+      List<PendingEvent> events, Deque<PendingEvent> unsentEvents, long topologyRevision) {}
+
+  private final DeferredBatchCodec codec;
+  private final BatchWriter writer;
+  private final Consumer<String> lossListener;
+  private final int maxBatchCount;
+  private final long maxBytes;
+  private final Queue<Entry> addedEntries = new ConcurrentLinkedQueue<>();
+  private final Map<Long, Long> revisionsByBatchId = new HashMap<>();
+  private final Deque<DeferredBatches.Batch> storedBatches = new ArrayDeque<>();
+  private final AtomicInteger replayedBytes = new AtomicInteger();
+  private MqttDeferralSession.@Nullable Connection connection;
+  private @Nullable Transfer transfer;
+  private long nextBatchId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
+  private long storedBytes;
+
+  /** When no event waited, or the last transfer ended. */
+  private long progressNs;
+
+  /** Whether a transfer has timed out since the last one that succeeded. */
+  private boolean failing;
+
+  private int remainingBatchCount;
+  private boolean runningRound;
+  private long roundStartNs;
+  private long nextRoundNs;
+
+  /** The revision that all batches after the running round share, or else {@link #NO_REVISION}. */
+  private long storedRevision = NO_REVISION;
+
+  /** {@code lossListener} gets the cause for which events are given up. */
+  UnknownBatches(
+      DeferredBatchCodec codec,
+      BatchWriter writer,
+      Consumer<String> lossListener,
+      int maxBatchCount,
+      long maxBytes,
+      long nowNs) {
+    this.codec = codec;
+    this.writer = writer;
+    this.lossListener = lossListener;
+    this.maxBatchCount = maxBatchCount;
+    this.maxBytes = maxBytes;
+    progressNs = nowNs;
+    nextRoundNs = nowNs;
+  }
+
+  /** Returns the {@link Delivery#unknownListener} for writes at or after the revision. */
+  Consumer<PendingEvent> createListener(long topologyRevision) {
+    return event -> addedEntries.add(new Entry(event, topologyRevision));
+  }
+
+  /** Call this when the main session has connected: the second one may need a moment longer. */
+  void resetTimeout(long nowNs) {
+    failing = false;
+    progressNs = nowNs;
+  }
+
+  void processBatches(
+      MqttDeferralSession.@Nullable Connection current, long topologyRevision, long nowNs)
+      throws InterruptedException {
+    if (connection != null && connection.batches().isClosed()) {
+      // The next connection gets the stored batches again.
+      connection = null;
+      storedBatches.clear();
+      revisionsByBatchId.clear();
+      storedBytes = 0;
+      remainingBatchCount = 0;
+      if (transfer != null) {
+        transfer.events().forEach(event -> addedEntries.add(new Entry(event, NO_REVISION)));
+        transfer = null;
+      }
+    }
+    connection = connection == null ? current : connection;
+    storeEvents(nowNs);
+    if (connection != null) {
+      receiveBatches(connection, nowNs);
+      continueRound(topologyRevision, nowNs);
+      discardExcessBatches(connection);
+    }
+  }
+
+  private void storeEvents(long nowNs) {
+    if (transfer == null && addedEntries.isEmpty()) {
+      progressNs = nowNs;
+      return;
+    }
+    if (transfer == null && connection != null && nowNs - progressNs >= TRANSFER_INTERVAL_NS) {
+      transfer = startTransfer();
+    }
+    if (transfer != null && connection != null && publishBatches(transfer, connection)) {
+      transfer.events().forEach(PendingEvent::finishDelivery);
+      transfer = null;
+      failing = false;
+      progressNs = nowNs;
+    } else if (nowNs - progressNs >= (failing ? 4 * TRANSFER_INTERVAL_NS : STORE_TIMEOUT_NS)) {
+      List<PendingEvent> events = (transfer == null ? startTransfer() : transfer).events();
+      events.forEach(PendingEvent::finishDelivery);
+      lossListener.accept("the broker has not stored " + events.size() + " of them");
+      if (connection != null) {
+        connection.batches().removeUnconfirmedIds().forEach(revisionsByBatchId::remove);
+      }
+      transfer = null;
+      failing = true;
+      progressNs = nowNs;
+    }
+  }
+
+  private Transfer startTransfer() {
+    long revision = addedEntries.element().topologyRevision();
+    List<PendingEvent> events = new ArrayList<>();
+    for (Entry entry; (entry = addedEntries.poll()) != null; ) {
+      events.add(entry.event());
+      revision = entry.topologyRevision() == revision ? revision : NO_REVISION;
+    }
+    return new Transfer(events, new ArrayDeque<>(events), revision);
+  }
+
+  /** Returns whether every batch of {@code running} has arrived. */
+  private boolean publishBatches(Transfer running, MqttDeferralSession.Connection open) {
+    while (!running.unsentEvents().isEmpty()
+        && open.batches().countUnconfirmedBatches() < open.maxUnconfirmedCount()) {
+      long batchId = nextBatchId++;
+      revisionsByBatchId.put(batchId, running.topologyRevision());
+      open.batches().expectBatch(batchId);
+      open.publisher()
+          .accept(
+              codec.encodeBatch(
+                  batchId, new ReceiptProof(0), running.unsentEvents(), open.maxBatchBytes()));
+    }
+    return running.unsentEvents().isEmpty() && open.batches().countUnconfirmedBatches() == 0;
+  }
+
+  private void receiveBatches(MqttDeferralSession.Connection open, long nowNs) {
+    for (DeferredBatches.Batch batch; (batch = open.batches().pollBatch(id -> true)) != null; ) {
+      long revision = revisionsByBatchId.getOrDefault(batch.id(), NO_REVISION);
+      revisionsByBatchId.remove(batch.id());
+      storedRevision =
+          storedBatches.size() == remainingBatchCount || revision == storedRevision
+              ? revision
+              : NO_REVISION;
+      storedBatches.add(batch);
+      storedBytes += batch.payload().length;
+      // A transfer that makes progress does not time out.
+      progressNs = transfer == null ? progressNs : nowNs;
+    }
+  }
+
+  private void continueRound(long topologyRevision, long nowNs) throws InterruptedException {
+    if (runningRound && remainingBatchCount == 0 && replayedBytes.get() == 0) {
+      runningRound = false;
+      nextRoundNs = nowNs + PAUSE_FACTOR * (nowNs - roundStartNs);
+    }
+    boolean outdated = storedRevision != topologyRevision && nowNs - nextRoundNs >= 0;
+    if (!runningRound
+        && !storedBatches.isEmpty()
+        && (outdated || storedBatches.size() >= maxBatchCount / 2)) {
+      runningRound = true;
+      roundStartNs = nowNs;
+      remainingBatchCount = storedBatches.size();
+    }
+    while (remainingBatchCount > 0 && replayedBytes.get() < MAX_REPLAYED_BYTES) {
+      DeferredBatches.Batch batch = storedBatches.element();
+      int byteCount = batch.payload().length;
+      Runnable completionTask =
+          () -> {
+            batch.acknowledgement().run();
+            replayedBytes.addAndGet(-byteCount);
+          };
+      if (!writer.writeBatch(
+          batch.payload(), Delivery.forRetry(completionTask, createListener(topologyRevision)))) {
+        break;
+      }
+      replayedBytes.addAndGet(byteCount);
+      removeOldestBatch();
+    }
+  }
+
+  /** A round cannot merge batches that are full, so those may use only a part of the count. */
+  private void discardExcessBatches(MqttDeferralSession.Connection open) {
+    long limitBytes =
+        Math.min(maxBytes, maxBatchCount / 4L * open.maxBatchBytes());
+    while (storedBytes > limitBytes || storedBatches.size() > maxBatchCount) {
+      removeOldestBatch().acknowledgement().run();
+      lossListener.accept(
+          "they exceed %d bytes or %d batches, so the oldest batch is discarded"
+              .formatted(limitBytes, maxBatchCount));
+    }
+  }
+
+  private DeferredBatches.Batch removeOldestBatch() {
+    DeferredBatches.Batch batch = storedBatches.remove();
+    storedBytes -= batch.payload().length;
+    remainingBatchCount = Math.max(0, remainingBatchCount - 1);
+    return batch;
+  }
+}
