@@ -27,7 +27,7 @@ public non-sealed interface SourceType extends ActorType {
   /**
    * Returns whether {@code field} of the source's row may be a device's code for "no data",
    * although it {@linkplain #isPlausible can be a measurement}. Rules then count the source only
-   * against a command: for a {@link CarriedField} those that depend on it, and otherwise all.
+   * against a command, unless their field does not depend on {@code field}.
    */
   default boolean mayBeNoDataCode(int field, Row row, Row viewParameters) {
     return false;

@@ -83,6 +83,9 @@ final class CommandDispatcher {
 
     Attempts attempts;
 
+    /** Those of the last restore that this owner has sent, or has reported for another owner. */
+    @Nullable Attempts restoreAttempts;
+
     /** Whether it is in one of the queues. */
     boolean queued;
 
@@ -156,7 +159,7 @@ final class CommandDispatcher {
     }
     if (isSending(state)) {
       context.sender().get().prepareWebhook(state.getCommandRule());
-      if (state.pendingSequence != 0) {
+      if (state.pendingSequence != 0 || state.supersededRestoreSequence != 0) {
         Receiver receiver =
             receivers.computeIfAbsent(
                 key, _ -> new Receiver(inherited ? state.pendingSequence : 0));
@@ -238,6 +241,9 @@ final class CommandDispatcher {
   /** Returns false if {@code receiver} stays the first that waits for its webhook. */
   private boolean handleReceiver(Receiver receiver) {
     RuleState state = receiver.state;
+    if (state != null && state.supersededRestoreSequence != 0) {
+      reportSupersededRestore(state, receiver);
+    }
     Decision command = state == null ? null : book.findPendingCommand(state);
     if (state != null && command != null && isSending(state)) {
       Rule rule = state.getCommandRule();
@@ -257,6 +263,20 @@ final class CommandDispatcher {
     }
     receiver.queued = false;
     return true;
+  }
+
+  /** Proposes the result of {@link RuleState#supersededRestoreSequence} once no attempt is open. */
+  private void reportSupersededRestore(RuleState state, Receiver receiver) {
+    long sequence = state.supersededRestoreSequence;
+    Attempts attempts = receiver.restoreAttempts;
+    if (attempts == null || attempts.sequence != sequence) {
+      attempts = new Attempts(sequence, Delivery.NOT_CONFIRMED);
+      receiver.restoreAttempts = attempts;
+    }
+    if (attempts.openCount == 0 && !attempts.resultProposed && !state.moving) {
+      byte[] entry = RuleEntries.encodeDelivery(state.getKey(), sequence, attempts.result);
+      attempts.resultProposed = context.replica().propose(entry) >= 0;
+    }
   }
 
   /** Also proposes the result of a command that is confirmed or has expired. */
@@ -301,6 +321,9 @@ final class CommandDispatcher {
   private void startAttempt(Rule rule, Decision command, Receiver receiver, Webhook webhook) {
     webhook.openCount++;
     Attempts attempts = receiver.attempts;
+    if (command.action() == Action.RESTORE) {
+      receiver.restoreAttempts = attempts;
+    }
     attempts.openCount++;
     attempts.lastStartNs = loop.getNowNs();
     attempts.nextStartNs = attempts.lastStartNs + attempts.openCount * ANSWER_WAIT_NS;

@@ -96,7 +96,7 @@ record CommandGate(RuleContext context, RuleBook book) {
     }
     if (isAutomatic(origin)
         && action == Action.RESTORE
-        && (state.needsOperator() || (origin == Origin.TIMER && state.shedUnknown))) {
+        && (state.needsOperator() || state.shedUnknown)) {
       return Reason.MANUAL_RESTORE;
     }
     return mayLackInhibits() ? Reason.INHIBITS_UNCONFIRMED : Reason.NONE;

@@ -218,7 +218,7 @@ final class ProvenValueCalculator {
         proven.maxReportMs = Math.max(proven.maxReportMs, assessor.getReportMs(term.handle));
       }
       if (!weigher.readsView()) {
-        proven.addValue(weigher.getAggregation(), term.value);
+        proven.addValue(weigher.getAggregation(), term.value, term.ambiguous);
       }
       if (term.shed != null) {
         reply.shedLoad().addSource(request.baseline(), term.shed, weigher.isAdditive());
@@ -238,7 +238,8 @@ final class ProvenValueCalculator {
       }
       proven.addValue(
           weigher.getAggregation(),
-          condition.removeWeight(weigher.getAggregation(), condition.getValue(viewRow), oldWeight));
+          condition.removeWeight(weigher.getAggregation(), condition.getValue(viewRow), oldWeight),
+          view.terms.stream().anyMatch(Term::ambiguous));
     }
     proven.oldCount += oldCount;
     proven.oldWeight = addWeights(proven.oldWeight, oldWeight);

@@ -153,7 +153,7 @@ final class SourceAssessor {
         return weigher.dependsOnField(type, row, carried);
       }
     }
-    return true;
+    return weigher.mayDependOnField(type, row, field);
   }
 
   /**

@@ -171,6 +171,22 @@ final class SourceWeigher {
                 type.getSchema(), replaceField(row, carried.field(), NULL), false, false, false));
   }
 
+  /** Returns false if the condition's field is known not to depend on {@code field}. */
+  boolean mayDependOnField(SourceType type, long[] row, int field) {
+    if (rows.isEmpty()) {
+      // A carried field is the event's own value, whereas another may be computed from any.
+      return type.getCarriedFields().stream()
+          .noneMatch(carried -> carried.field() == condition.field());
+    }
+    return rows.size() > 1
+        || rows.getFirst().isDerived(condition.field())
+        || computeLiveValue(type, row) != computeLiveValue(type, replaceField(row, field, 0));
+  }
+
+  private long computeLiveValue(SourceType type, long[] row) {
+    return computeValue(new InputRow(type.getSchema(), row, false, false, false));
+  }
+
   private long[] replaceField(long[] row, int field, long value) {
     System.arraycopy(row, 0, changedRow, 0, changedRow.length);
     changedRow[RowLayout.FIRST_FIELD + field] = value;

@@ -110,6 +110,23 @@ final class LostHistoryRuleTest {
     assertThat(fixture.commands).isEmpty();
   }
 
+  @Test
+  void aLowValueEndsNoLostManualShed() {
+    fixture.startGateway(30, 40, 10, "");
+    fixture.applyPowerRule(VIEW, 500);
+    fixture.runFor(20_000);
+    var images = fixture.captureImages("b");
+    OperatorRequest request = new OperatorRequest("rule", null, "alice", "oil temperature");
+    cluster.waitForResult(fixture.createOperations("a").decideAction(request, Action.SHED, true));
+    fixture.runFor(1_000);
+
+    loseEntries("rollback", images);
+    fixture.runFor(15_000);
+
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+    assertThat(fixture.getStatus().reason()).isEqualTo(Reason.MANUAL_RESTORE);
+  }
+
   /**
    * The takeover loses no shed, and the rollback loses a manual one. The meters are dark in both.
    */

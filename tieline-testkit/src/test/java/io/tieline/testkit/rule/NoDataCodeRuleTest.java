@@ -3,6 +3,7 @@ package io.tieline.testkit.rule;
 import static io.tieline.testkit.rule.RuleFixture.REGION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.rule.book.Decision.Cause;
 import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,36 @@ final class NoDataCodeRuleTest {
     others.powerW = 100;
     assertThat(fixture.waitForCommand()).isBetween(2_000L, 3_500L);
     assertThat(fixture.commands.getFirst().justification().provenValue()).isEqualTo(3_900);
+  }
+
+  @Test
+  void aPowerCodeDoesNotBlockARuleOnTheVoltage() {
+    fixture.applyRule(REGION, "min_voltage_mv", 207_000, 215_000, 1_000);
+
+    faulty.powerW = 65_535;
+    faulty.voltageMv = 190_000;
+
+    assertThat(fixture.waitForCommand()).isLessThan(2_500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"power_w, 1000, 800", "min_voltage_mv, 207000, 215000"})
+  void aCodeLeavesTheRestoreToTheTimer(String field, long threshold, long restoreThreshold) {
+    fixture.restoreAfterMs = 5_000;
+    fixture.applyRule(REGION, field, threshold, restoreThreshold, 500);
+    others.powerW = 100;
+    others.voltageMv = 190_000;
+    fixture.waitForCommand();
+
+    faulty.powerW = 65_535;
+    faulty.voltageMv = 65_535;
+    fixture.runFor(10_000);
+    assertThat(fixture.commands).hasSize(1);
+    others.powerW = 10;
+    others.voltageMv = 230_000;
+
+    assertThat(fixture.waitForCommand()).isBetween(5_000L, 10_000L);
+    assertThat(fixture.commands.getLast().justification().cause()).isEqualTo(Cause.RESTORE_AFTER);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shed that follows another one without a confirmed restore between. */
@@ -105,6 +106,32 @@ final class RepeatedShedTest {
         .filteredOn(decision -> decision.id().equals(restoreId))
         .extracting(Decision::delivery)
         .containsExactly(confirmed ? Delivery.CONFIRMED : Delivery.NOT_CONFIRMED);
+  }
+
+  /** The restore expires, is superseded, or is superseded before its owner fails. */
+  @ParameterizedTest
+  @CsvSource({"8000, false", "0, false", "0, true"})
+  void theRulesOwnShedEndsAManualOneWhoseRestoreHasNoAnswer(long delayMs, boolean failsOver) {
+    fixture.applyPowerRule(VIEW, 500);
+    shedManually();
+    fixture.runFor(1_000);
+    fixture.webhookFailure = "no answer";
+    fixture.failedDelivery = Delivery.NOT_CONFIRMED;
+    fixture.answerDelayMs = failsOver ? 30_000 : 5;
+    fixture.restoreRule("rule", true);
+    fixture.runFor(delayMs);
+    assertThat(countOwnRestores()).isZero();
+
+    setPower(200, 3_000);
+    fixture.webhookFailure = "";
+    fixture.answerDelayMs = 5;
+    if (failsOver) {
+      fixture.findOwner(VIEW).kill();
+    }
+    fixture.runFor(3_000);
+    setPower(10, 3_000);
+
+    assertThat(countOwnRestores()).isOne();
   }
 
   @Test

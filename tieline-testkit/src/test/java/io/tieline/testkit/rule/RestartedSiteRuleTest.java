@@ -8,6 +8,7 @@ import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.grid.GridApplication;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
@@ -101,6 +102,22 @@ class RestartedSiteRuleTest {
     fixture.runFor(1_000);
     assertThat(fixture.listCommands()).containsExactly("RESTORE T0", "SHED T0");
     assertThat(fixture.listStates()).allMatch(each -> each.command().state() == Action.RESTORE);
+  }
+
+  @Test
+  void anInhibitOutlastsARollbackOfTheWholeCluster() {
+    RuleFixture fixture = new RuleFixture(new GridApplication(), List.of("a"));
+    RuleFixture.Gateway gateway = fixture.startGateway(0, 10, 50, "");
+    fixture.applyPowerRule("transformer/T0", 0);
+    var images = fixture.captureImages("a");
+    fixture.cluster.waitForResult(fixture.createOperations("a").inhibitRules(ALL_RULES));
+    gateway.powerW = 200;
+
+    fixture.rollBackSite("a", images);
+    fixture.runFor(10_000);
+
+    KnownIssue.expectFailure(
+        "the commands", () -> assertThat(fixture.commands).as("the commands").isEmpty());
   }
 
   @Test

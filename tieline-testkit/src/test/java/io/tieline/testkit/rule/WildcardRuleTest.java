@@ -120,6 +120,30 @@ class WildcardRuleTest {
   }
 
   @Test
+  void aViewThatMovesBetweenTwoRulesIsShedOnce() {
+    fixture.sites[2] = "b";
+    changeTopology();
+    List<Rule> rules = new ArrayList<>();
+    for (String site : List.of("a", "b")) {
+      fixture.name = site;
+      fixture.below = ActorAddress.parse("substation/S-" + site);
+      rules.add(fixture.createRule(WILDCARD, "load_percent", 120, 80, 500));
+    }
+    fixture.applyRules(rules.toArray(Rule[]::new));
+    fixture.runFor(3_000);
+
+    fixture.sites[3] = "a";
+    changeTopology();
+    gateway.powerW = 200;
+    fixture.runFor(12_000);
+
+    assertThat(fixture.listCommands()).containsOnlyOnce("SHED T3");
+    assertThat(runAtPower(10)).containsOnlyOnce("RESTORE T3");
+    assertThat(fixture.listStates()).hasSize(4);
+    assertThat(fixture.listRules().removedRules()).isEmpty();
+  }
+
+  @Test
   void aViewThatIsAddedIsCoveredAndOneThatIsRestoredCanBeRemoved() {
     fixture.below = ActorAddress.parse(RuleFixture.REGION);
     applyRule();

@@ -16,6 +16,10 @@ public enum Delivery {
   /** The receiver answered with a 2xx status. */
   CONFIRMED;
 
+  public boolean mayBeExecuted() {
+    return compareTo(NOT_CONFIRMED) >= 0;
+  }
+
   public Delivery mergeWith(Delivery other) {
     return compareTo(other) >= 0 ? this : other;
   }

@@ -15,6 +15,9 @@ public final class ProvenValue {
   /** {@code NULL} if no source has contributed. */
   public long value = NULL;
 
+  /** The same without the sources, or their views, whose values may be a code for "no data". */
+  public long unambiguousValue = NULL;
+
   /** False if the field is no sum or extreme of the partitions' parts; see {@link #oldWeight}. */
   public boolean decomposable = true;
 
@@ -49,24 +52,35 @@ public final class ProvenValue {
 
   private Aggregation aggregation = Aggregation.SUM;
 
-  public void addValue(Aggregation partAggregation, long part) {
+  /** {@code ambiguous} is whether {@code part} may rest on a code for "no data". */
+  public void addValue(Aggregation partAggregation, long part, boolean ambiguous) {
+    addValues(partAggregation, part, ambiguous ? NULL : part);
+  }
+
+  private void addValues(Aggregation partAggregation, long part, long unambiguousPart) {
     if (part == NULL) {
       return;
     }
     decomposable &= value == NULL || aggregation == partAggregation;
     aggregation = partAggregation;
-    value =
-        value == NULL
-            ? part
-            : switch (aggregation) {
-              case MINIMUM -> Math.min(value, part);
-              case MAXIMUM -> Math.max(value, part);
-              case SUM, DERIVED -> FrozenValues.clampWeight(value) + FrozenValues.clampWeight(part);
-            };
+    value = combineValues(value, part);
+    unambiguousValue = combineValues(unambiguousValue, unambiguousPart);
+  }
+
+  private long combineValues(long first, long second) {
+    if (first == NULL || second == NULL) {
+      return first == NULL ? second : first;
+    }
+    return switch (aggregation) {
+      case MINIMUM -> Math.min(first, second);
+      case MAXIMUM -> Math.max(first, second);
+      case SUM, DERIVED -> FrozenValues.clampWeight(first) + FrozenValues.clampWeight(second);
+    };
   }
 
   void write(WireWriter output) {
-    output.writeVarLong(aggregation.ordinal()).writeSignedVarLong(value).writeBoolean(decomposable);
+    output.writeVarLong(aggregation.ordinal()).writeSignedVarLong(value);
+    output.writeSignedVarLong(unambiguousValue).writeBoolean(decomposable);
     output.writeVarLong(sourceCount).writeVarLong(heldCount).writeVarLong(unprovenCount);
     output
         .writeVarLong(oldCount)
@@ -78,7 +92,7 @@ public final class ProvenValue {
 
   /** Adds the result that another partition encoded with {@link #write}. */
   void addReply(WireReader input) {
-    addValue(input.readEnum(Aggregation.values()), input.readSignedVarLong());
+    addValues(input.readEnum(Aggregation.values()), input.readSignedVarLong(), input.readSignedVarLong());
     decomposable &= input.readBoolean();
     sourceCount += input.readVarLong();
     heldCount += input.readVarLong();

@@ -261,14 +261,32 @@ public final class RuleBook {
       if (state.lastAction != Action.RESTORE && state.unconfirmedAction != Action.RESTORE) {
         state.shedTimeMs = graph.getTimeMs();
       }
-    } else if (format5
-        && delivery == Delivery.CONFIRMED
-        && !state.moving
-        && audit.confirmSupersededRestore(state.getKey(), sequence)) {
+      return;
+    }
+    if (!format5 || state.moving) {
+      return;
+    }
+    if (sequence == state.supersededRestoreSequence) {
+      markChanged(state);
+      state.supersededRestoreSequence = 0;
+      state.shedByOperator &= !delivery.mayBeExecuted();
+    }
+    if (delivery == Delivery.CONFIRMED && audit.confirmSupersededRestore(state.getKey(), sequence)) {
       // The restore has ended all earlier sheds, so only the rule's own one stands.
       markChanged(state);
-      state.shedByOperator = false;
       state.baselineLost &= state.baseline == null;
+    }
+  }
+
+  /**
+   * The rule's own shed replaces a manual one whose restore may have been executed. The operator
+   * has ordered that restore and is not told that it failed, so nobody relies on the manual shed.
+   */
+  private static void replaceManualShed(RuleState state) {
+    if (state.lastAction == Action.RESTORE && state.pendingSequence != 0) {
+      state.supersededRestoreSequence = state.pendingSequence;
+    } else if (state.unconfirmedAction == Action.RESTORE && state.delivery.mayBeExecuted()) {
+      state.shedByOperator = false;
     }
   }
 
@@ -348,9 +366,13 @@ public final class RuleBook {
       if (format5 && state.isRequestEndedByShed()) {
         state.requestedRestore = null;
       }
+      if (format5 && !byOperator && state.shedByOperator) {
+        replaceManualShed(state);
+      }
     }
     if (byOperator) {
-      // The receiver may yet reject a restore, so only its confirmation ends a manual shed.
+      state.supersededRestoreSequence = 0;
+      // The receiver may yet reject a restore, so its decision does not end a manual shed.
       state.shedByOperator = proposal.action() == Action.SHED || (format5 && state.shedByOperator);
       state.requestedRestore = null;
     } else {

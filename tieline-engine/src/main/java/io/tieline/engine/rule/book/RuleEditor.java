@@ -240,6 +240,7 @@ public final class RuleEditor {
       }
       PercentField percent = Condition.findPercentField(type, wildcard.field());
       ViewSet viewSet = book.policy.getViewSet(wildcard);
+      List<Rule> siblings = book.format5 ? listSiblings(wildcard) : List.of();
       for (int view = 0; view < views.getCount(); view++) {
         ViewNode node = views.getNode(view);
         int viewIndex = view;
@@ -248,6 +249,9 @@ public final class RuleEditor {
             && !type.isCritical(parameter -> views.getParameter(viewIndex, parameter))
             && (wildcard.below() == null || viewSet.containsView(node.address()))) {
           RuleState state = book.rules.get(new RuleKey(wildcard.name(), node.address()));
+          if ((state == null || state.removed) && isCoveredBy(siblings, node.address())) {
+            continue;
+          }
           if (unchangedStates != null
               && state != null
               && isCopyOf(state, wildcard)
@@ -263,6 +267,34 @@ public final class RuleEditor {
       }
     }
     return rules;
+  }
+
+  /** Returns the wildcards that do the same as {@code wildcard} below other views of one type. */
+  private List<Rule> listSiblings(Rule wildcard) {
+    ActorAddress below = wildcard.below();
+    return book.policy.wildcards.stream()
+        .filter(other ->
+            below != null
+                && other.below() != null
+                && other.below().type().equals(below.type())
+                && !other.below().equals(below)
+                && other.armed() == wildcard.armed()
+                && isRenaming(wildcard, other))
+        .toList();
+  }
+
+  /**
+   * A moved view enters one {@link Rule#below} seconds before it leaves the other. Its former rule
+   * keeps it until then, so that only one decides and the next one continues its shed.
+   */
+  private boolean isCoveredBy(List<Rule> siblings, ActorAddress view) {
+    for (Rule sibling : siblings) {
+      RuleState state = book.rules.get(new RuleKey(sibling.name(), view));
+      if (state != null && !state.removed && book.policy.getViewSet(sibling).containsView(view)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isCopyOf(RuleState state, Rule wildcard) {

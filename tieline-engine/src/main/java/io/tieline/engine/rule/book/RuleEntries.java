@@ -93,10 +93,12 @@ public final class RuleEntries {
 
   /** Ends the retries of {@code command}. It has expired unless {@code delivery} confirms it. */
   public static byte[] encodeDelivery(Decision command, Delivery delivery) {
-    return command
-        .getKey()
-        .write(startEvent(Event.DELIVERY))
-        .writeVarLong(command.sequence())
+    return encodeDelivery(command.getKey(), command.sequence(), delivery);
+  }
+
+  public static byte[] encodeDelivery(RuleKey key, long sequence, Delivery delivery) {
+    return key.write(startEvent(Event.DELIVERY))
+        .writeVarLong(sequence)
         .writeVarLong(delivery.ordinal())
         .toByteArray();
   }

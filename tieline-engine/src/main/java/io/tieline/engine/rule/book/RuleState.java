@@ -71,7 +71,7 @@ public final class RuleState {
 
   /**
    * Whether the state was restored before entries were lost. They may have had no shed, or a manual
-   * one, so the timer must not restore.
+   * one, so the rule must not restore.
    */
   public boolean shedUnknown;
 
@@ -107,6 +107,12 @@ public final class RuleState {
 
   /** Whether an operator sent the standing shed, which then only an operator restores. */
   boolean shedByOperator;
+
+  /**
+   * The sequence of an operator's restore that the rule's own shed has superseded before its result
+   * was known; otherwise 0. That result decides {@link #shedByOperator}.
+   */
+  public long supersededRestoreSequence;
 
   /** An operator's restore of all views of the rule, which this view has yet to send. */
   public @Nullable RestoreRequest requestedRestore;
@@ -312,6 +318,7 @@ public final class RuleState {
     if (pendingRequest != null) {
       pendingRequest.write(output);
     }
+    output.writeVarLong(supersededRestoreSequence);
   }
 
   private void writeShed(WireWriter output, long baseMs) {
@@ -357,6 +364,7 @@ public final class RuleState {
         state.requestedRestore = input.readBoolean() ? RestoreRequest.read(input) : null;
         state.formerNames = input.readList(WireReader::readString);
         state.pendingRequest = input.readBoolean() ? RestoreRequest.read(input) : null;
+        state.supersededRestoreSequence = input.readVarLong();
       } else if ((flags & HAS_SHED) != 0 && input.readBoolean()) {
         state.requestedRestore = new RestoreRequest(Justification.read(input), List.of());
       }

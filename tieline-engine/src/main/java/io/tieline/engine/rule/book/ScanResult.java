@@ -75,7 +75,11 @@ public record ScanResult(
     if (load.offCount > 0 && load.offCount == reply.proven().sourceCount) {
       return true;
     }
-    long remainingValue = removeWeight(value, -load.presentWeight);
+    // A possible code for "no data" opposes the restore, but does not show that the shed is needed.
+    ProvenValue proven = reply.proven();
+    long shownValue =
+        proven.hasAmbiguousValues && proven.decomposable ? proven.unambiguousValue : value;
+    long remainingValue = removeWeight(shownValue, -load.presentWeight);
     if (shedCondition.isMetBy(remainingValue)) {
       return false;
     }
