@@ -29,6 +29,7 @@ Reboots are routine, and such a resend is over seven days late, so the reading i
 | Those that a range records as far behind their saved time | Stored ranges lack the flag, and an old backlog that is uploaded twice would count twice |
 | Those more than some years old | A correct clock's readings would reach that age |
 | Those that keep a clock's pace for a while | Rejects the first readings, and a gateway that resends with a constant delay keeps that pace too |
-| **Those before 2022** | Chosen. It covers 1970, 1980, 2000, 2010 and 2020, and no cluster has saved such a timestamp while it was current |
+| Those before 2022 | The first fix. An archive of any year from 1998 to 2021 then counted twice when it was uploaded again after retention, which 0.3.0 had refused |
+| **Those before mid-1998, in 2000, 2010 or 2020, and the later ones of a meter that began there** | Chosen. A wrong `expired` acknowledges nothing, whereas a wrong `saved` counts twice, so only the usual default dates get the benefit of the doubt |
 
-A clock that restarts at a later date, inside its own deleted range, stays `expired` without `measured_ms` or a new `generation`. Nothing is acknowledged in that case, so nothing acknowledged is lost.
+A clock that restarts at another date, inside its own deleted range, stays `expired` without `measured_ms` or a new `generation`. Nothing is acknowledged in that case, so nothing acknowledged is lost.

@@ -5,7 +5,6 @@ The testers, all models, saw these once or read them in the code. None has a scr
 | Tester | Evidence | Lead |
 |---|---|---|
 | peers | One run | In a readdressed cluster with one empty disk, `add-node` timed out through that disk's site, and succeeded through another |
-| audit | One run | A takeover lost 19 s after a forced recovery of the standby site, on saturated cores |
 | audit | One run | `data_lost` was reported after two takeovers during a move, although the final counts were exact |
 | recheck | One run | Without a standby, emptying a force-recovered node leaves no loss report. The status advises to keep its directory for a salvage |
 | brokers | One run | The MQTT source fails with an Ed25519 key, a `localhost` that is only IPv6, or mosquitto's `mount_point`, as a99bac65 does |

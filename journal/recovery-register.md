@@ -102,4 +102,14 @@ Each has two histories in which the starting voters, and the standby, receive th
 | A site of one node restarts | An image of that node starts, after the group has grown without reaching a standby | Waiting would need a command at every restart of a one-node cluster. The other history needs an old image that is started beside its own site |
 | One forced recovery | Two independent ones, which both run | The second rests on a false attestation |
 
-These are choices, not proofs that no safe outcome exists: waiting is safe in all three.
+These are choices, not proofs that no safe outcome exists: waiting is safe in all three. The first two are expected failures: `FormerEpochTest.votersThatStartAfterASkippedVerificationElectNoSecondOwner` and
+`ForcedRecoveryTest.isolatedImageOfAFormerSingleVoterElectsNoSecondLeaderWithoutAStandby`.
+
+A second look found no cheaper fence. Each of these was rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| `skip-verification` leaves a mark at the standby, or on the stopped voters | It is needed only while the command reaches neither |
+| `skip-verification` no longer waives the register | A site that has lost its quorum and its standby could then not serve at all, although the operator attests what the register would show |
+| The standby waits only if the missing voter outlived the others | In the second history that voter is disconnected first, so the standby sees all five vanish together |
+| A sole voter waits if the map ever listed other nodes | The image can predate their addition |

@@ -7,6 +7,8 @@
 **Fix.** The owner logs the confirmation of a superseded restore. If the rule's own shed is the only command since, the manual shed has ended.
 Ending it at the rule's shed would be simpler, but the receiver can still reject the restore, and the rule would then end a dispatcher's shed.
 
-**Left.** Without any confirmation, also if the owner changes before it, the shed stays manual and shows `manual_restore`. A lost request and a lost answer look the same to the sender.
+**Second fix.** Without any confirmation the shed stayed manual, so the rule never restored. A lost request and a lost answer look the same, but ending the manual shed is right in both: the dispatcher has
+ordered the restore, and was told that it may have been executed. So the rule's own shed now ends a manual one unless that restore is known to have failed. For a restore that is still open, the state keeps its
+sequence until the owner logs the result; a new owner logs `not_confirmed`. The record of the load still lacks the manual shed, so only the timer or `shed_effect_ms: 0` restores.
 
-**Test.** `RepeatedShedTest.aSupersededRestoreEndsAManualShedIfItIsConfirmed` and `aLateConfirmationDoesNotEndALaterManualShed`.
+**Test.** `RepeatedShedTest.aSupersededRestoreEndsAManualShedIfItIsConfirmed`, `theRulesOwnShedEndsAManualOneWhoseRestoreHasNoAnswer` and `aLateConfirmationDoesNotEndALaterManualShed`.

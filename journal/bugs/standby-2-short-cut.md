@@ -10,4 +10,7 @@ lag that the copy had at its start, which is up to 9 s.
 
 **Cost.** After a short cut, the copy shares the network with links that are catching up.
 
+**The other fault.** The 19 s followed a forced recovery of the standby site, on saturated cores. Copying uses no group of that site, and in the simulator the lag stays under 15 s, also if both holders die
+(`StandbyFaultTest.aForcedRecoveryOfTheStandbySiteKeepsTheLagWithinItsLimit`). That leaves the overload, or the delay above, as its cause.
+
 **Test.** `StandbyFaultTest.aShortCutKeepsTheLagWithinItsLimitInEveryPhaseOfACopy`.

@@ -16,7 +16,27 @@ public final class Timestamps {
   /** 2022-01-01. A real-time clock without a battery restarts at an earlier date, such as 2000. */
   private static final long MAX_DEFAULT_CLOCK_MS = 1_640_995_200_000L;
 
+  /** The starts of 2000, 2010 and 2020, at which most such clocks restart. */
+  private static final long[] DEFAULT_DATES_MS = {
+    946_684_800_000L, 1_262_304_000_000L, 1_577_836_800_000L
+  };
+
+  private static final long DAY_MS = 86_400_000;
+
   private Timestamps() {}
+
+  /**
+   * Returns whether {@code timestampMs} counts from 0, or is within a year after a usual default
+   * date in any time zone.
+   */
+  static boolean followsUsualBootTime(long timestampMs) {
+    for (long dateMs : DEFAULT_DATES_MS) {
+      if (timestampMs >= dateMs - DAY_MS && timestampMs < dateMs + 366 * DAY_MS) {
+        return true;
+      }
+    }
+    return !isFromSetClock(timestampMs);
+  }
 
   /**
    * Returns whether {@code timestampMs} may count from 0 or from a default date after each boot. No

@@ -64,8 +64,15 @@ public record VerdictRules(
   private boolean mayFollowReboot(Cursor event) {
     return allowsRestarts
         && !events.isBackfill()
-        && Timestamps.mayCountFromBoot(event.getTimestampMs())
+        && mayCountFromBoot(event)
         && !isMeasuredBeforeRetention(event);
+  }
+
+  /** Any other old date is more likely that of a resent archive, which must not count twice. */
+  private boolean mayCountFromBoot(Cursor event) {
+    return Timestamps.followsUsualBootTime(event.getTimestampMs())
+        || (Timestamps.mayCountFromBoot(event.getTimestampMs())
+            && Timestamps.followsUsualBootTime(identities.getFirstTimestampMs(event.getHandle())));
   }
 
   private boolean mayBeDeleted(Cursor event) {

@@ -138,6 +138,27 @@ final class DeletedHistoryTest {
     saveReading(createReading(0, 1, defaultMs + 2_137));
   }
 
+  @Test
+  void aResentArchiveIsExpired() {
+    Reading archived = createReading(0, 1, YEAR_2020_MS - 900 * DAY_MS);
+    saveReading(archived);
+    expireReadings();
+
+    assertThat(sendReading(archived, false)).isEqualTo(EXPIRED);
+    assertThat(getReadingCount(0)).isOne();
+  }
+
+  @Test
+  void aDefaultClockThatRunsForOverAYearIsNotExpired() {
+    saveReading(createReading(0, 1, YEAR_2000_MS));
+    saveReading(createReading(0, 2, YEAR_2000_MS + 400 * DAY_MS));
+    saveReading(createReading(0, 3, YEAR_2000_MS + 500 * DAY_MS));
+    expireReadings();
+
+    saveReading(createReading(0, 1, YEAR_2000_MS + 137));
+    saveReading(createReading(0, 2, YEAR_2000_MS + 450 * DAY_MS));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aReadingInALostRangeWaitsUntilTheSegmentReturns(boolean outlivesRetention) {

@@ -12,9 +12,11 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.control.ControlCallback;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +91,41 @@ final class FormerEpochTest {
     var _ =
         LossAcknowledgement.skipVerification(cluster.createAdminClient("a"), fixture.getMap(), "a");
     cluster.waitUntil("the site accepts events", 5_000 * MS, this::acceptsEvents);
+  }
+
+  /** The standby and the four voters see the same as after a power loss that destroyed the fifth. */
+  @Test
+  void votersThatStartAfterASkippedVerificationElectNoSecondOwner() {
+    topology.checksUpdates = false;
+    topology.checksCounts = false;
+    topology.stopRepeatedReadings();
+    List<SimulatedNode> others = new ArrayList<>(nodes.subList(1, 3));
+    List<SimulatedNode> added = cluster.addNodes("a", 2);
+    others.addAll(added);
+    cluster.waitForResult(
+        fixture
+            .createMembershipEditor()
+            .addNodes(added.stream().map(SimulatedNode::getInfo).toList()));
+    fixture.world.runFor(10_000 * MS);
+    List<SimulatedNode> recovered = List.of(nodes.getFirst());
+    others.forEach(SimulatedNode::losePower);
+    var cut = cluster.getNetwork().isolate("a");
+    fixture.world.runFor(3_000 * MS);
+    forceRecovery();
+    fixture.world.runFor(3_000 * MS);
+    var _ =
+        LossAcknowledgement.skipVerification(cluster.createAdminClient("a"), fixture.getMap(), "a");
+    cluster.waitUntil("it serves", 8_000 * MS, () -> SiteLossFixture.acceptsEvents(recovered));
+
+    cluster.getNetwork().isolate(nodes.getFirst().getName());
+    cut.remove();
+    others.forEach(SimulatedNode::start);
+    boolean accepted =
+        fixture.world.runUntil(() -> SiteLossFixture.acceptsEvents(others), 6_000 * MS);
+
+    assertThat(SiteLossFixture.acceptsEvents(recovered)).isTrue();
+    KnownIssue.expectFailure(
+        "second owner", () -> assertThat(accepted).as("second owner").isFalse());
   }
 
   @ParameterizedTest
@@ -326,16 +363,7 @@ final class FormerEpochTest {
   }
 
   private void forceRecovery() {
-    ReplicationHost replication = nodes.getFirst().getNode().getReplicationHost();
-    for (GroupStatus status : replication.getStatuses()) {
-      replication.forceRecovery(
-          status,
-          ControlCallback.of(
-              reply -> {},
-              message -> {
-                throw new AssertionError(message);
-              }));
-    }
+    SiteLossFixture.forceRecovery(nodes.getFirst());
   }
 
   private void takeOverSite() {

@@ -176,6 +176,12 @@ final class MoveBudgetTest {
     KnownIssue.expectFailure(
         "READING_NOT_STORED",
         () -> assertThatCode(() -> ledger.checkMeters(Long.MAX_VALUE)).doesNotThrowAnyException());
+
+    // The takeover would have lost the same readings without the move, and a resend brings them.
+    ledger.setResendsMayBeSaved(true);
+    grid.listMovingMeterIds().forEach(ledger::resendReadings);
+    ledger.waitForResults();
+    ledger.checkMeters(Long.MAX_VALUE);
   }
 
   private CompletableFuture<?> startSplit() {

@@ -13,6 +13,9 @@ import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.raft.GroupStatus;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.control.ControlCallback;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -50,6 +53,20 @@ final class SiteLossFixture {
     return nodes.stream()
         .anyMatch(node ->
             node.isRunning() && node.getNode().getPartitionHost().findIngestTarget(1) != null);
+  }
+
+  /** Makes {@code node} the only voter of each of its groups. */
+  static void forceRecovery(SimulatedNode node) {
+    ReplicationHost replication = node.getNode().getReplicationHost();
+    for (GroupStatus status : replication.getStatuses()) {
+      replication.forceRecovery(
+          status,
+          ControlCallback.of(
+              reply -> {},
+              message -> {
+                throw new AssertionError(message);
+              }));
+    }
   }
 
   ClusterMap getMap() {

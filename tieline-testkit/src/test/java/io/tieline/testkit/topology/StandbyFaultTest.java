@@ -385,6 +385,25 @@ final class StandbyFaultTest {
     checkLagForSeconds(20);
   }
 
+  /** The survivor is the first holder, or the candidate that has no copy yet. */
+  @ParameterizedTest
+  @ValueSource(strings = {"b-2", "b-1"})
+  void aForcedRecoveryOfTheStandbySiteKeepsTheLagWithinItsLimit(String survivorName) {
+    fixture.topology.checksUpdates = false;
+    fixture.topology.stopRepeatedReadings();
+    fixture.world.runFor(5_000 * MS);
+    SimulatedNode survivor = cluster.getNode(survivorName);
+    cluster.listNodes("b").stream().filter(node -> node != survivor).forEach(SimulatedNode::losePower);
+    fixture.world.runFor(4_000 * MS);
+
+    SiteLossFixture.forceRecovery(survivor);
+
+    for (int second = 0; second < 10; second++) {
+      assertThat(fixture.getStandbyReport(survivor).lagMs()).isLessThan(15_000);
+      fixture.world.runFor(1_000 * MS);
+    }
+  }
+
   @Test
   void aTakeoverOmitsANodeWhoseDiskIsStalled() {
     holder.getDisk().stallSyncs(1_000_000 * MS);
