@@ -38,6 +38,7 @@ final class ProvenValueCalculator {
       Status status,
       boolean unproven,
       boolean ambiguous,
+      boolean contributesCode,
       long weight,
       long value,
       boolean reported,
@@ -127,6 +128,7 @@ final class ProvenValueCalculator {
         assessor.status,
         assessor.unproven,
         assessor.ambiguous,
+        assessor.contributesCode,
         assessor.weight,
         value,
         request.effectAgeMs() >= assessor.valueAgeMs,
@@ -218,7 +220,7 @@ final class ProvenValueCalculator {
         proven.maxReportMs = Math.max(proven.maxReportMs, assessor.getReportMs(term.handle));
       }
       if (!weigher.readsView()) {
-        proven.addValue(weigher.getAggregation(), term.value, term.ambiguous);
+        proven.addValue(weigher.getAggregation(), term.value, term.contributesCode);
       }
       if (term.shed != null) {
         reply.shedLoad().addSource(request.baseline(), term.shed, weigher.isAdditive());
@@ -239,7 +241,7 @@ final class ProvenValueCalculator {
       proven.addValue(
           weigher.getAggregation(),
           condition.removeWeight(weigher.getAggregation(), condition.getValue(viewRow), oldWeight),
-          view.terms.stream().anyMatch(Term::ambiguous));
+          view.terms.stream().anyMatch(Term::contributesCode));
     }
     proven.oldCount += oldCount;
     proven.oldWeight = addWeights(proven.oldWeight, oldWeight);

@@ -42,6 +42,9 @@ final class SourceAssessor {
   /** Whether the source is live, and has a value that may be a code for "no data". */
   boolean ambiguous;
 
+  /** The same for a value that the rule's field may depend on, even if it opposes the condition. */
+  boolean contributesCode;
+
   /** The time since a report interval has kept the source live but unproven; otherwise negative. */
   long outdatedAgeMs;
 
@@ -112,7 +115,7 @@ final class SourceAssessor {
     if (request.scope() != ScanRequest.Scope.COUNTS) {
       weight = weigher.computeWeight(type, row, sources.isSilent(handle));
       view = sources.getView(handle);
-      ambiguous = !held && hasNoDataCode(type, weigher);
+      findNoDataCodes(type, weigher, held);
       old |= assessCarriedFields(type, weigher) || ambiguous;
     }
     long lagMs = Math.min(sources.getClockLagMs(handle), request.condition().maxClockLagMs());
@@ -137,14 +140,15 @@ final class SourceAssessor {
     return graph.getViews().getParameter(view, parameter);
   }
 
-  private boolean hasNoDataCode(SourceType type, SourceWeigher weigher) {
-    for (int field = type.getSchema().fields().size() - 1; field >= 0; field--) {
-      if (type.mayBeNoDataCode(field, fields, viewParameters)
-          && mayDependOn(field, type, weigher)) {
-        return true;
+  private void findNoDataCodes(SourceType type, SourceWeigher weigher, boolean held) {
+    ambiguous = false;
+    contributesCode = false;
+    for (int field = type.getSchema().fields().size() - 1; field >= 0 && !held; field--) {
+      if (type.mayBeNoDataCode(field, fields, viewParameters)) {
+        ambiguous |= mayDependOn(field, type, weigher);
+        contributesCode |= weigher.mayDependOnField(type, row, field);
       }
     }
-    return false;
   }
 
   private boolean mayDependOn(int field, SourceType type, SourceWeigher weigher) {

@@ -175,8 +175,9 @@ final class SourceWeigher {
   boolean mayDependOnField(SourceType type, long[] row, int field) {
     if (rows.isEmpty()) {
       // A carried field is the event's own value, whereas another may be computed from any.
-      return type.getCarriedFields().stream()
-          .noneMatch(carried -> carried.field() == condition.field());
+      return field == condition.field()
+          || type.getCarriedFields().stream()
+              .noneMatch(carried -> carried.field() == condition.field());
     }
     return rows.size() > 1
         || rows.getFirst().isDerived(condition.field())

@@ -77,8 +77,10 @@ public record ScanResult(
     }
     // A possible code for "no data" opposes the restore, but does not show that the shed is needed.
     ProvenValue proven = reply.proven();
-    long shownValue =
-        proven.hasAmbiguousValues && proven.decomposable ? proven.unambiguousValue : value;
+    long shownValue = proven.decomposable ? proven.unambiguousValue : value;
+    if (shownValue == NULL && value != NULL) {
+      return true;
+    }
     long remainingValue = removeWeight(shownValue, -load.presentWeight);
     if (shedCondition.isMetBy(remainingValue)) {
       return false;
