@@ -15,6 +15,10 @@ Its readings got `retry`, and the other meters of its feed were stale until `clu
 | Wait, and let the feed pass | A reporting meter counts as silent | Exact |
 | Save and count it, as 0.3.0 did | Exact | It counts twice |
 | Save and show it without counting it | The count is too low, which the `retention` workload rejects in 5 of 20 seeds | Exact |
+| Wait, let the feed pass, and mark only that meter as unreachable | The views are degraded, and the meter is unknown | Exact |
+
+The last option is right in both histories, and was not built. A meter is unreachable only through its feed, so it needs a replicated status of its own, a log entry for a reading that is refused,
+and that status in views, moves and the event log. Nothing in the meter's state can show that the reading is new: a lost segment has no bounds per meter, and any earlier run can have had its key.
 
 **Tests.** `DeletedHistoryTest.aReadingThatWaitsForALostSegmentHoldsBackNoFeed`; `aRebootedMeterDoesNotWaitForALostSegment` is an expected failure.
 

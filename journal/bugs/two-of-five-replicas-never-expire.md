@@ -15,6 +15,7 @@ Found by a model that tested this release's fixes; 0.3.0 did not have it. Two no
 It applies only to what no running voter has room for, so a limit that fell just before a crash decides nothing while a running disk has room. With three replicas it never applies.
 
 **Open.** If all three had larger limits, the two exceed their own, and their disks can fill: expiring would delete what a majority has room for.
+Evicting the segments that the stopped replicas had would delete the last copies that are known to exist, and refusing writes at the limit would stop the live views while the disks still have room.
 The limits are in memory, so a replica that stopped before the owner's process started counts as having room too.
 
 **Cost.** A poll has a name and a limit for each voter. The owner of an empty partition polls until every voter has all limits.

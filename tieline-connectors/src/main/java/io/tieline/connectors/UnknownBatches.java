@@ -53,11 +53,13 @@ final class UnknownBatches {
   private final Queue<Entry> addedEntries = new ConcurrentLinkedQueue<>();
   private final Map<Long, Long> revisionsByBatchId = new HashMap<>();
   private final Deque<DeferredBatches.Batch> storedBatches = new ArrayDeque<>();
+  private final List<PendingEvent> postponedEvents = new ArrayList<>();
   private final AtomicInteger replayedBytes = new AtomicInteger();
   private MqttDeferralSession.@Nullable Connection connection;
   private @Nullable Transfer transfer;
   private long nextBatchId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
   private long storedBytes;
+  private long postponedNs;
 
   /** When no event waited, or the last transfer ended. */
   private long progressNs;
@@ -112,7 +114,7 @@ final class UnknownBatches {
       storedBytes = 0;
       remainingBatchCount = 0;
       if (transfer != null) {
-        transfer.events().forEach(event -> addedEntries.add(new Entry(event, NO_REVISION)));
+        requeueEvents(transfer.events());
         transfer = null;
       }
     }
@@ -126,6 +128,10 @@ final class UnknownBatches {
   }
 
   private void storeEvents(long nowNs) {
+    if (!postponedEvents.isEmpty() && nowNs - postponedNs >= STORE_TIMEOUT_NS) {
+      requeueEvents(postponedEvents);
+      postponedEvents.clear();
+    }
     if (transfer == null && addedEntries.isEmpty()) {
       progressNs = nowNs;
       return;
@@ -139,9 +145,7 @@ final class UnknownBatches {
       failing = false;
       progressNs = nowNs;
     } else if (nowNs - progressNs >= (failing ? 4 * TRANSFER_INTERVAL_NS : STORE_TIMEOUT_NS)) {
-      List<PendingEvent> events = (transfer == null ? startTransfer() : transfer).events();
-      events.forEach(PendingEvent::finishDelivery);
-      lossListener.accept("the broker has not stored " + events.size() + " of them");
+      abandonEvents((transfer == null ? startTransfer() : transfer).events(), nowNs);
       if (connection != null) {
         connection.batches().removeUnconfirmedIds().forEach(revisionsByBatchId::remove);
       }
@@ -149,6 +153,27 @@ final class UnknownBatches {
       failing = true;
       progressNs = nowNs;
     }
+  }
+
+  /** The events of a round hold back no message, so their former batches go on keeping them. */
+  private void abandonEvents(List<PendingEvent> events, long nowNs) {
+    int lostCount = 0;
+    for (PendingEvent event : events) {
+      if (event.delivery().isRetry()) {
+        postponedEvents.add(event);
+        postponedNs = nowNs;
+      } else {
+        event.finishDelivery();
+        lostCount++;
+      }
+    }
+    if (lostCount > 0) {
+      lossListener.accept("the broker has not stored " + lostCount + " of them");
+    }
+  }
+
+  private void requeueEvents(List<PendingEvent> events) {
+    events.forEach(event -> addedEntries.add(new Entry(event, NO_REVISION)));
   }
 
   private Transfer startTransfer() {

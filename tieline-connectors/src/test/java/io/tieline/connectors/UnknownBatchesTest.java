@@ -106,6 +106,22 @@ final class UnknownBatchesTest {
   }
 
   @Test
+  void aRoundLosesNothingWhileTheBrokerStoresNoBatch() throws InterruptedException {
+    addEvent("A");
+    runFor(100);
+    storesBatches = false;
+    addSource("B");
+    runFor(10_000);
+    storesBatches = true;
+    runFor(4_000);
+
+    addSource("A");
+
+    assertThat(savedIds).containsExactly("A");
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
   void discardsTheOldestEventsAboveTheLimit() throws InterruptedException {
     addEvent("A");
     runFor(100);
