@@ -6,4 +6,6 @@
 
 **Fix.** The gate refuses every automatic restore of a state that was restored before the loss.
 
+**Cost.** The rule's own lost shed leaves the same state, so it now waits for a dispatcher too. `RuleContinuityTest.aNewCommandFollowsAShedThatARollbackLoses` expected the rule's restore, and now checks the wait and a dispatcher's.
+
 **Test.** `LostHistoryRuleTest.aLowValueEndsNoLostManualShed`.

@@ -9,6 +9,7 @@ import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.Decision;
 import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.rule.book.RuleBook;
+import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
@@ -183,6 +184,14 @@ class RuleContinuityTest {
     fixture.runFor(downtimeMs);
     nodes.forEach(SimulatedNode::start);
     fixture.runFor(10_000);
+    if (laterPowerW == 1) {
+      // The lost shed may have been a manual one, so only a dispatcher ends it.
+      assertThat(fixture.listActions()).containsExactly(Action.SHED);
+      assertThat(fixture.getStatus().reason()).isEqualTo(Reason.MANUAL_RESTORE);
+      fixture.restoreRule("rule", true);
+      fixture.runFor(1_000);
+    }
+
     assertThat(fixture.listActions())
         .containsExactly(Action.SHED, laterPowerW == 1 ? Action.RESTORE : Action.SHED);
     assertThat(fixture.commands).extracting(Decision::sequence).isSorted().doesNotHaveDuplicates();
