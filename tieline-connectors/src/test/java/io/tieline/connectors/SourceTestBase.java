@@ -140,7 +140,9 @@ abstract class SourceTestBase extends ClusterTestBase {
       }
     }
     waitUntil(() -> assertThat(first.sink.getCounts().rejectedCount()).isEqualTo(9));
-    long knownCount = 2 * sequence;
+    // The first messages can precede an MQTT subscription.
+    waitUntil(() -> assertThat(getTransformer().getField("power_w")).isEqualTo(2 * sequence));
+    long knownCount = getTransformer().getField("reading_count");
 
     applyMeters("M1", "M2", "M3");
     waitUntil(
