@@ -284,8 +284,8 @@ public final class MessageSink implements AutoCloseable {
   }
 
   /**
-   * Writes a deferred batch as backfill, and takes over the reference of {@code delivery}.
-   * Returns false, without an effect, while the cluster is being asked for its removals.
+   * Writes a deferred batch as backfill, and takes over the reference of {@code delivery}. Returns
+   * false, without an effect, while the cluster is being asked for its removals.
    */
   boolean replayBatch(byte[] payload, Delivery delivery) throws InterruptedException {
     try {

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A further persistent session, whose unacknowledged messages store the events that wait for an
- * unreachable owner, or for their source's addition. It publishes them to a topic of its own. None of its failures stops the
- * source.
+ * unreachable owner, or for their source's addition. It publishes them to a topic of its own. None
+ * of its failures stops the source.
  */
 final class MqttDeferralSession {
   /** One connection. Any thread may use it. */

@@ -145,9 +145,7 @@ public final class MqttSource implements Source {
   private final int inboxBytes =
       (int) Math.min(MAX_INBOX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_INBOX_RATIO);
   private final MqttInbox inbox =
-      new MqttInbox(
-          inboxBytes,
-          Runtime.getRuntime().maxMemory() / HEAP_TO_PAYLOAD_RATIO);
+      new MqttInbox(inboxBytes, Runtime.getRuntime().maxMemory() / HEAP_TO_PAYLOAD_RATIO);
 
   /** The connection of the inbox's entries that are being handled. */
   private @Nullable MqttConnection connection;
@@ -182,7 +180,7 @@ public final class MqttSource implements Source {
 
   @Override
   public void run() throws IOException, InterruptedException {
-    MqttDeferralSession deferralSession = 
+    MqttDeferralSession deferralSession =
         new MqttDeferralSession(
             options, marks.getTopic(), "deferred", "an unreachable site can pause this source");
     MqttDeferralSession unknownSession =

@@ -66,7 +66,16 @@ record PendingEvent(
   /** Returns a copy that {@code newDelivery} writes as backfill. */
   PendingEvent toBackfill(Delivery newDelivery) {
     return new PendingEvent(
-        number, id, generation, sequence, timestampMs, measuredMs, fields, false, newDelivery, origin);
+        number,
+        id,
+        generation,
+        sequence,
+        timestampMs,
+        measuredMs,
+        fields,
+        false,
+        newDelivery,
+        origin);
   }
 
   PendingEvent toCurrent() {

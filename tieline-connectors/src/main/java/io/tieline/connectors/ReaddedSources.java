@@ -145,8 +145,7 @@ final class ReaddedSources {
 
   private static ObsoleteFilter createFilter(List<ActorRemoval> removals) {
     Map<String, List<ActorRemoval>> removalsById =
-        removals.stream()
-            .collect(Collectors.groupingBy(removal -> removal.address().id()));
+        removals.stream().collect(Collectors.groupingBy(removal -> removal.address().id()));
     return (id, proof) ->
         removalsById.getOrDefault(id, List.of()).stream()
             .anyMatch(removal -> proof.precedes(removal.nextAddition()));

@@ -36,6 +36,9 @@ final class UnknownBatches {
   /** A round is followed by a pause of this many times its duration. */
   private static final int PAUSE_FACTOR = 3;
 
+  /** A round can also be long because it has waited for a site or the broker. */
+  private static final long MAX_PAUSE_NS = 30_000_000_000L;
+
   private static final int MAX_REPLAYED_BYTES = 512 << 10;
   private static final long NO_REVISION = -1;
 
@@ -219,7 +222,7 @@ final class UnknownBatches {
   private void continueRound(long topologyRevision, long nowNs) throws InterruptedException {
     if (runningRound && remainingBatchCount == 0 && replayedBytes.get() == 0) {
       runningRound = false;
-      nextRoundNs = nowNs + PAUSE_FACTOR * (nowNs - roundStartNs);
+      nextRoundNs = nowNs + Math.min(MAX_PAUSE_NS, PAUSE_FACTOR * (nowNs - roundStartNs));
     }
     boolean outdated = storedRevision != topologyRevision && nowNs - nextRoundNs >= 0;
     if (!runningRound
@@ -248,8 +251,7 @@ final class UnknownBatches {
 
   /** A round cannot merge batches that are full, so those may use only a part of the count. */
   private void discardExcessBatches(MqttDeferralSession.Connection open) {
-    long limitBytes =
-        Math.min(maxBytes, maxBatchCount / 4L * open.maxBatchBytes());
+    long limitBytes = Math.min(maxBytes, maxBatchCount / 4L * open.maxBatchBytes());
     while (storedBytes > limitBytes || storedBatches.size() > maxBatchCount) {
       removeOldestBatch().acknowledgement().run();
       lossListener.accept(

@@ -48,7 +48,8 @@ final class UnknownBatchesTest {
   private void addEvent(String id) {
     batches
         .createListener(topologyRevision)
-        .accept(UnknownRecordsTest.createEvent(id).toBackfill(new Delivery(() -> acknowledgedCount++)));
+        .accept(
+            UnknownRecordsTest.createEvent(id).toBackfill(new Delivery(() -> acknowledgedCount++)));
   }
 
   private void deliverPayload(byte[] payload) {
@@ -113,7 +114,7 @@ final class UnknownBatchesTest {
     addSource("B");
     runFor(10_000);
     storesBatches = true;
-    runFor(4_000);
+    runFor(35_000);
 
     addSource("A");
 

@@ -9,9 +9,6 @@ import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.raft.GroupStatus;
-import io.tieline.raft.ReplicationHost;
-import io.tieline.runtime.control.ControlCallback;
 import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -93,7 +90,9 @@ final class FormerEpochTest {
     cluster.waitUntil("the site accepts events", 5_000 * MS, this::acceptsEvents);
   }
 
-  /** The standby and the four voters see the same as after a power loss that destroyed the fifth. */
+  /**
+   * The standby and the four voters see the same as after a power loss that destroyed the fifth.
+   */
   @Test
   void votersThatStartAfterASkippedVerificationElectNoSecondOwner() {
     topology.checksUpdates = false;

@@ -393,7 +393,9 @@ final class StandbyFaultTest {
     fixture.topology.stopRepeatedReadings();
     fixture.world.runFor(5_000 * MS);
     SimulatedNode survivor = cluster.getNode(survivorName);
-    cluster.listNodes("b").stream().filter(node -> node != survivor).forEach(SimulatedNode::losePower);
+    cluster.listNodes("b").stream()
+        .filter(node -> node != survivor)
+        .forEach(SimulatedNode::losePower);
     fixture.world.runFor(4_000 * MS);
 
     SiteLossFixture.forceRecovery(survivor);

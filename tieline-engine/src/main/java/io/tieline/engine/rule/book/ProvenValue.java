@@ -92,7 +92,8 @@ public final class ProvenValue {
 
   /** Adds the result that another partition encoded with {@link #write}. */
   void addReply(WireReader input) {
-    addValues(input.readEnum(Aggregation.values()), input.readSignedVarLong(), input.readSignedVarLong());
+    addValues(
+        input.readEnum(Aggregation.values()), input.readSignedVarLong(), input.readSignedVarLong());
     decomposable &= input.readBoolean();
     sourceCount += input.readVarLong();
     heldCount += input.readVarLong();

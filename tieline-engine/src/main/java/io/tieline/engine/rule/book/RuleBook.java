@@ -271,7 +271,8 @@ public final class RuleBook {
       state.supersededRestoreSequence = 0;
       state.shedByOperator &= !delivery.mayBeExecuted();
     }
-    if (delivery == Delivery.CONFIRMED && audit.confirmSupersededRestore(state.getKey(), sequence)) {
+    if (delivery == Delivery.CONFIRMED
+        && audit.confirmSupersededRestore(state.getKey(), sequence)) {
       // The restore has ended all earlier sheds, so only the rule's own one stands.
       markChanged(state);
       state.baselineLost &= state.baseline == null;
