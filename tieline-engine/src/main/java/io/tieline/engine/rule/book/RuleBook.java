@@ -279,18 +279,6 @@ public final class RuleBook {
     }
   }
 
-  /**
-   * The rule's own shed replaces a manual one whose restore may have been executed. The operator
-   * has ordered that restore and is not told that it failed, so nobody relies on the manual shed.
-   */
-  private static void replaceManualShed(RuleState state) {
-    if (state.lastAction == Action.RESTORE && state.pendingSequence != 0) {
-      state.supersededRestoreSequence = state.pendingSequence;
-    } else if (state.unconfirmedAction == Action.RESTORE && state.delivery.mayBeExecuted()) {
-      state.shedByOperator = false;
-    }
-  }
-
   /** Reads a key and a revision. Returns null if that rule has another revision or is moving. */
   private @Nullable RuleState readUnchangedState(WireReader input) {
     RuleState state = rules.get(RuleKey.read(input));
@@ -368,7 +356,7 @@ public final class RuleBook {
         state.requestedRestore = null;
       }
       if (format5 && !byOperator && state.shedByOperator) {
-        replaceManualShed(state);
+        state.replaceManualShed();
       }
     }
     if (byOperator) {

@@ -254,6 +254,18 @@ public final class RuleState {
     hold = null;
   }
 
+  /**
+   * The rule's own shed replaces a manual one whose restore may have been executed. The operator
+   * has ordered that restore and is not told that it failed, so nobody relies on the manual shed.
+   */
+  void replaceManualShed() {
+    if (lastAction == Action.RESTORE && pendingSequence != 0) {
+      supersededRestoreSequence = pendingSequence;
+    } else if (unconfirmedAction == Action.RESTORE && delivery.mayBeExecuted()) {
+      shedByOperator = false;
+    }
+  }
+
   void cancelRequest(long index) {
     startRevision(index);
     requestedRestore = null;
