@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *     confirms the absence of no actor
  * @param reservedPartitions groups whose creation has begun; they hold no actor, and their ids are
  *     taken. One without replicas only keeps the ids up to its own from being used again
- * @param slowNodes the nodes that are too slow for work that others wait for
+ * @param slowNodes in a large site, the nodes that are slow, dead or just restarted
  */
 public record SiteMap(
     String name,

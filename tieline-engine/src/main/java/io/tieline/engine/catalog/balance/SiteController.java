@@ -164,7 +164,8 @@ public final class SiteController {
         Math.max(site.settings().featureLevel(), termObserver.getCommonFeatureLevel(site));
     List<NodeInfo> nodes = termObserver.listConfiguredNodes(site);
     // Only the relays of a large site depend on this list.
-    List<String> slowNodes = RelayLayout.isLarge(site) ? termObserver.listSlowNodes() : List.of();
+    List<String> slowNodes =
+        RelayLayout.isLarge(site) ? termObserver.listSlowNodes(site) : List.of();
     if (moves.isEmpty()
         && slowNodes.equals(site.slowNodes())
         && nodes.equals(site.nodes())

@@ -47,6 +47,9 @@ final class SiteObserver {
   /** This exceeds a node's first slow period, so its slowness has lasted or has recurred. */
   private static final long PERSISTENTLY_SLOW_AFTER_NS = 35_000_000_000L;
 
+  /** A node that was dead or slow relays again only after it was ready for this long. */
+  private static final long RELAY_AFTER_NS = 60_000_000_000L;
+
   /** The replica that owns a group, as it last reported. */
   record Owner(String nodeName, ReplicaStatus replica) {}
 
@@ -197,8 +200,11 @@ final class SiteObserver {
   }
 
   boolean isStable(String nodeName) {
-    return roundTimeNs - readyStartsNs.getOrDefault(nodeName, roundTimeNs) >= STABLE_AFTER_NS
-        && !isStalling(nodeName);
+    return getReadyNs(nodeName) >= STABLE_AFTER_NS && !isStalling(nodeName);
+  }
+
+  private long getReadyNs(String nodeName) {
+    return roundTimeNs - readyStartsNs.getOrDefault(nodeName, roundTimeNs);
   }
 
   /** Returns whether the node should own nothing. */
@@ -207,9 +213,19 @@ final class SiteObserver {
     return (status != null && status.slow()) || cpuShortages.containsKey(nodeName);
   }
 
-  /** Returns the slow nodes in order. One that has stopped answering keeps its state. */
-  List<String> listSlowNodes() {
-    return slowStartsNs.keySet().stream().sorted().toList();
+  /**
+   * Returns the next {@link SiteMap#slowNodes}. A dead node is among them, because its next process
+   * starts with uncompiled code. Each change moves links, so no node leaves the list in a peak.
+   */
+  List<String> listSlowNodes(SiteMap site) {
+    return site.nodes().stream()
+        .map(NodeInfo::name)
+        .filter(name ->
+            slowStartsNs.containsKey(name)
+                || isDead(name)
+                || (site.slowNodes().contains(name)
+                    && (isAtPeak() || getReadyNs(name) < RELAY_AFTER_NS)))
+        .toList();
   }
 
   boolean isPersistentlySlow(String nodeName) {

@@ -26,7 +26,7 @@ final class CpuShortageTest {
   private static final long SECOND = 1_000_000_000;
   private static final double CPU_SHARE = 0.3;
 
-  private final SiteMap site =
+  private SiteMap site =
       new SiteMap(
           "site",
           1,
@@ -42,6 +42,7 @@ final class CpuShortageTest {
   private final Map<Integer, String> electedOwners = new HashMap<>();
   private final List<MovePlanner.Move> moves = new ArrayList<>();
   private Map<Integer, String> successors = Map.of();
+  private String silentName = "";
   private double usualWaitShare;
   private long eventsPerS;
   private long eventCount;
@@ -54,7 +55,7 @@ final class CpuShortageTest {
     runRounds(90);
 
     assertThat(moves).isEmpty();
-    assertThat(observer.listSlowNodes()).isEmpty();
+    assertThat(site.slowNodes()).isEmpty();
   }
 
   @Test
@@ -62,7 +63,7 @@ final class CpuShortageTest {
     waitShares.putAll(Map.of("n11", 0.5, "n12", 0.6, "n15", 0.5));
     runRounds(10);
 
-    assertThat(observer.listSlowNodes()).containsExactly("n12", "n15");
+    assertThat(site.slowNodes()).containsExactly("n12", "n15");
     assertThat(moves).extracting(move -> move.group().id()).containsOnly(12, 15);
   }
 
@@ -71,7 +72,7 @@ final class CpuShortageTest {
     waitShares.putAll(Map.of("n10", 0.6, "n11", 0.6, "n12", 0.6));
     runRounds(10);
 
-    assertThat(observer.listSlowNodes()).isEmpty();
+    assertThat(site.slowNodes()).isEmpty();
   }
 
   @Test
@@ -81,9 +82,9 @@ final class CpuShortageTest {
     waitShares.put("n11", 0.6);
 
     runRounds(9);
-    assertThat(observer.listSlowNodes()).isEmpty();
+    assertThat(site.slowNodes()).isEmpty();
     runRounds(2);
-    assertThat(observer.listSlowNodes()).containsExactly("n11");
+    assertThat(site.slowNodes()).containsExactly("n11");
   }
 
   @Test
@@ -92,14 +93,25 @@ final class CpuShortageTest {
     waitShares.put("n26", 0.65);
     runRounds(10);
 
-    SiteMap updated = site.withSlowNodes(observer.listSlowNodes());
     ClusterMap map =
         new ClusterMap(
             new ClusterSettings(1, "test", Map.of(), List.of(), 1_000, 6_000, 5_000, 0),
-            List.of(updated));
-    assertThat(RelayLayout.listDedicatedRelays(map, updated))
+            List.of(site));
+    assertThat(RelayLayout.listDedicatedRelays(map, site))
         .extracting(NodeInfo::name)
         .containsExactly("n25", "n27", "n28", "n29");
+  }
+
+  @Test
+  void deadNodeRelaysNothingUntilAMinuteAfterItsReturn() {
+    silentName = "n26";
+    runRounds(7);
+    silentName = "";
+
+    runRounds(59);
+    assertThat(site.slowNodes()).containsExactly("n26");
+    runRounds(2);
+    assertThat(site.slowNodes()).isEmpty();
   }
 
   @Test
@@ -127,7 +139,9 @@ final class CpuShortageTest {
       eventCount += eventsPerS;
       Map<String, NodeStatus> statuses = new HashMap<>();
       site.nodes().forEach(node -> statuses.put(node.name(), createStatus(node)));
+      statuses.remove(silentName);
       observer.recordRound(site, statuses, second * SECOND);
+      site = site.withSlowNodes(observer.listSlowNodes(site));
       successors = SuccessorPlanner.planSuccessors(site, observer, successors);
       moves.addAll(new MovePlanner(site, observer).planMoves());
     }
