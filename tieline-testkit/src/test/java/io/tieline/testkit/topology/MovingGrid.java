@@ -300,7 +300,8 @@ final class MovingGrid {
                   site + "-" + index,
                   false,
                   (_, result) -> assertThat(result.isAcknowledged()).as("%s", result).isTrue());
-      writeReadings(stream, ownIds, 0);
+      world.schedule(
+          random.nextLong(WRITE_INTERVAL_MS * MS), () -> writeReadings(stream, ownIds, 0));
     }
   }
 

@@ -5,11 +5,13 @@ import io.tieline.engine.partition.state.InputCodec;
 import io.tieline.engine.partition.state.Partial;
 import io.tieline.engine.partition.state.Partial.Status;
 import io.tieline.protocol.link.HeldVersion;
+import io.tieline.protocol.link.PartialLayout;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.Retention;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** An owner's link to one partial of another partition. */
 final class InputLink {
@@ -27,6 +29,12 @@ final class InputLink {
 
   /** Whether the table's row may differ from the logged one. */
   boolean changed = true;
+
+  /** What stands in for the table's row during a topology change; see {@link InputHandover}. */
+  private InputHandover.@Nullable PartSum sum;
+
+  /** While there is a {@link #sum}: the logged row was read no later than this. */
+  private long lastRowNs;
 
   /** The state once all written records are applied. */
   private Partial partial;
@@ -61,6 +69,7 @@ final class InputLink {
     this.updateNs = updateNs;
     proof = Proof.NONE.withRetention(partial.getRetention());
     lineageChangeNs = log.getGraphStartNs();
+    lastRowNs = log.getNowNs();
     slot = table.acquire(partial.getAddress());
     ownerSlot = table.acquire(ownerAddress);
   }
@@ -70,14 +79,18 @@ final class InputLink {
    * table's.
    */
   void writeChanges(WireWriter output, long[] scratchRow) {
-    Proof tableProof = findProof(slot);
-    boolean present =
-        table.getState(slot) == RowTable.State.PRESENT
-            && (!changed || writeRow(output, tableProof, scratchRow));
-    proof =
-        present
-            ? tableProof.withRetention(writeRetention(output, tableProof))
-            : Proof.NONE.withRetention(partial.getRetention());
+    boolean present = false;
+    if (sum == null || !tryWriteSum(output, sum, scratchRow)) {
+      Proof tableProof = findProof(slot);
+      present =
+          table.getState(slot) == RowTable.State.PRESENT
+              && (!changed || writeRow(output, tableProof, scratchRow));
+      proof =
+          present
+              ? tableProof.withRetention(
+                  writeRetention(output, table.getRowHistoryId(slot), tableProof))
+              : Proof.NONE.withRetention(partial.getRetention());
+    }
 
     Status logged = partial.getStatus();
     boolean cut = ownTimeout.isExpired(proof, logged != Status.FRESH);
@@ -93,6 +106,48 @@ final class InputLink {
           cutStatus,
           proof.hasTime() ? log.convertToWallClockMs(proof.timeNs()) : getLoggedProofWallClockMs());
     }
+  }
+
+  void setSum(InputHandover.@Nullable PartSum sum) {
+    this.sum = sum;
+  }
+
+  /**
+   * Captures {@link #proof} and writes the sum of the parts, unless the table has the expected row
+   * or the sum has no valid proof. Neither row may be older than a logged one. A row shows that by
+   * its version, or in a partition without events by a later proof.
+   */
+  private boolean tryWriteSum(WireWriter output, InputHandover.PartSum parts, long[] row) {
+    long loggedVersion = Math.max(partial.getVersion(), parts.getLoggedVersion());
+    Proof tableProof = findProof(slot);
+    if (tableProof.hasTime()
+        && table.readRow(slot, row) > PartialLayout.TOPOLOGY_DIGEST
+        && row[PartialLayout.TOPOLOGY_DIGEST] == parts.digest
+        && (table.getVersion(slot) >= loggedVersion || tableProof.timeNs() > lastRowNs)) {
+      lastRowNs = log.getNowNs();
+      // The destination may since have accepted events of the members that have arrived there.
+      sum = parts.hasArrivals() ? null : parts;
+      return false;
+    }
+    Proof sumProof = parts.captureParts();
+    if (!sumProof.hasTime() || log.isExpired(sumProof.timeNs())) {
+      return false;
+    }
+    changed = true;
+    // The view retains this link's earlier proofs, so the sum must satisfy them.
+    if (sumProof.timeNs() < ownTimeout.provenNs
+        || (parts.getVersion() < loggedVersion && !parts.isBaseProven(lastRowNs))) {
+      proof = Proof.NONE.withRetention(partial.getRetention());
+      return true;
+    }
+    int length = parts.readRow(row);
+    if (!partial.hasRow(row, length)) {
+      long version = Math.max(1, Math.max(loggedVersion, parts.getVersion()));
+      InputCodec.writeRow(output, partial, version, row, length);
+      lastRowNs = log.getNowNs();
+    }
+    proof = sumProof.withRetention(writeRetention(output, partial.getHistoryId(), sumProof));
+    return true;
   }
 
   /** Forgets the records of a refused entry. All others must be applied. */
@@ -139,8 +194,7 @@ final class InputLink {
    * A row of another lineage may lack events that earlier proofs vouch for, until it has a proof
    * from after all of those. The record is in the entry of the row, so every later owner has both.
    */
-  private Retention writeRetention(WireWriter output, Proof tableProof) {
-    long historyId = table.getRowHistoryId(slot);
+  private Retention writeRetention(WireWriter output, long historyId, Proof tableProof) {
     boolean lineageChanged = !HeldVersion.sharesLineage(historyId, partial.getHistoryId());
     if (lineageChanged) {
       lineageChangeNs = log.getNowNs();

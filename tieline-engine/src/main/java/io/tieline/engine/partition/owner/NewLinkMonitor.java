@@ -18,15 +18,17 @@ import org.jspecify.annotations.Nullable;
  * Logs when a view that a topology change gave new inputs may stop being stale.
  *
  * <p>Readers keep the proofs from before the change, which say nothing about the new inputs. Once
- * the view has a proof from after the activation, its row satisfies all of those too. A view that
- * has moved here also needs a proof from after its former owner stopped, and gets a second record
- * for that; its parents wait only for the first.
+ * the view has a proof from after the activation, its row satisfies all of those too. A view whose
+ * inputs have only changed their partitions needs no later proof than the last that it gave. A view
+ * that has moved here also needs a proof from after its former owner stopped, and gets a second
+ * record for that; its parents wait only for the first.
  */
 final class NewLinkMonitor {
   private final OwnerLog log;
   private final ViewTable views;
   private final ProofGroups groups;
   private final ChangeState change;
+  private final Map<Integer, Long> proofBoundsNs;
 
   /** By view that has moved here: when this owner saw that its former owner had stopped. */
   private final Map<Integer, Long> releaseTimesNs = new HashMap<>();
@@ -34,7 +36,14 @@ final class NewLinkMonitor {
   private @Nullable ChangeStatus checkedStatus;
   private long entryIndex;
 
-  NewLinkMonitor(OwnerLog log, ViewTable views, ProofGroups groups, ChangeState change) {
+  /** {@code proofBoundsNs} is the result of {@link RemoteInputs#onEditApplied}, or empty. */
+  NewLinkMonitor(
+      OwnerLog log,
+      ViewTable views,
+      ProofGroups groups,
+      ChangeState change,
+      Map<Integer, Long> proofBoundsNs) {
+    this.proofBoundsNs = proofBoundsNs;
     this.log = log;
     this.views = views;
     this.groups = groups;
@@ -56,7 +65,7 @@ final class NewLinkMonitor {
           }
         };
     for (int view = views.findUnprovenView(0); view >= 0; view = views.findUnprovenView(view + 1)) {
-      if (getProofNs(view) >= log.getGraphStartNs()) {
+      if (getProofNs(view) >= proofBoundsNs.getOrDefault(view, log.getGraphStartNs())) {
         recordWriter.accept(view);
       }
     }

@@ -29,6 +29,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +145,7 @@ public final class PartitionOwner implements IngestTarget {
     startTimeMs = log.getTimeMs();
     inputs = new RemoteInputs(log, graph, rowTables, getInheritedProofMs(graph), this::onProgress);
     groups = new ProofGroups(graph, log, feeds, inputs);
-    newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
+    newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change, Map.of());
     table = new OwnedRowTable(graph, log, groups, feeds);
     graph.setObserver(table);
     progressTimer = loop.createTimer(this::onProgress);
@@ -167,8 +168,8 @@ public final class PartitionOwner implements IngestTarget {
   public void onEditApplied() {
     editProposed = false;
     log.onGraphReplaced();
+    newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change, inputs.onEditApplied());
     inputs.updateLinks(groups::markOutdated);
-    newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
     table.reopenPartials();
     // No row may be read under its former group.
     table.onViewsPublished();
@@ -461,6 +462,7 @@ public final class PartitionOwner implements IngestTarget {
     }
     ready |= tickIndex > 0 && log.isApplied(tickIndex) && !getSweep().isPending();
 
+    inputs.updateHandover(change.findPendingRelink());
     inputs.onProgress();
     groups.renewProofs(createOwnerProof());
     if (!editProposed) {

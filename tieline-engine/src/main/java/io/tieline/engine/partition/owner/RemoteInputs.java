@@ -1,6 +1,7 @@
 package io.tieline.engine.partition.owner;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.Partial;
@@ -53,6 +54,12 @@ final class RemoteInputs {
 
   /** The last entry of each sweep in flight. */
   private final ArrayDeque<Long> sweepIndexes = new ArrayDeque<>();
+
+  private @Nullable InputHandover handover;
+  private @Nullable PartitionEdit handoverEdit;
+
+  /** When {@link #handover} ends; {@link Long#MAX_VALUE} until its edit is applied. */
+  private long handoverEndNs = Long.MAX_VALUE;
 
   private boolean entryRefused;
   private boolean sweepRequested;
@@ -118,6 +125,48 @@ final class RemoteInputs {
     requestSweep();
   }
 
+  /**
+   * {@code pendingEdit} is the prepared edit in place that is not yet activated, if there is one.
+   */
+  void updateHandover(@Nullable PartitionEdit pendingEdit) {
+    boolean continues =
+        handoverEndNs == Long.MAX_VALUE
+            ? pendingEdit == handoverEdit
+            : pendingEdit == null && log.getNowNs() < handoverEndNs;
+    if (!continues) {
+      InputHandover former = handover;
+      handover = pendingEdit == null ? null : new InputHandover(graph, pendingEdit, rowTables);
+      handoverEdit = pendingEdit;
+      handoverEndNs = Long.MAX_VALUE;
+      links.forEach(this::attachSum);
+      if (former != null) {
+        former.close();
+      }
+    }
+  }
+
+  /**
+   * Call this when an edit in place is applied, before {@link #updateLinks}. Returns the views that
+   * keep their inputs, each with a bound on the proofs that its readers have.
+   */
+  Map<Integer, Long> onEditApplied() {
+    Map<Integer, Long> proofBoundsNs = new TreeMap<>();
+    if (handover != null && handoverEndNs == Long.MAX_VALUE) {
+      handoverEndNs = log.getNowNs() + log.getStaleAfterNs();
+      for (int view : handover.listParents()) {
+        InputProof proof = proofsByView.get(view);
+        if (proof != null && proof.getProof().hasTime()) {
+          proofBoundsNs.put(view, Math.max(log.getStartNs(), proof.getProof().timeNs()));
+        }
+      }
+    }
+    return proofBoundsNs;
+  }
+
+  private void attachSum(InputLink link) {
+    link.setSum(handover == null ? null : handover.findSum(link.appliedPartial));
+  }
+
   private InputLink openLink(Partial partial) {
     TableListener listener =
         listeners.computeIfAbsent(
@@ -130,6 +179,7 @@ final class RemoteInputs {
             () -> listener.updateNs,
             selectOwnerAddress(graph, partial),
             inheritedProofWallClockMs);
+    attachSum(link);
     if (listener.linksBySlot.isEmpty()) {
       listener.table.addListener(listener);
     }
@@ -285,6 +335,10 @@ final class RemoteInputs {
   void close() {
     stopSweeps();
     links.forEach(this::closeLink);
+    if (handover != null) {
+      handover.close();
+      handover = null;
+    }
   }
 
   /** Follows the table of one other partition, which other consumers share. */

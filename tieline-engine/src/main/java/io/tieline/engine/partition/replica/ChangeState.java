@@ -173,6 +173,16 @@ public final class ChangeState {
     return getEdit().arrivals().stream().map(Move::peerId).collect(Collectors.toSet());
   }
 
+  /** Returns the prepared edit until its activation, if it relinks views in place. */
+  public @Nullable PartitionEdit findPendingRelink() {
+    return edit != null
+            && status.phase().isBefore(Phase.ACTIVATED)
+            && edit.inPlace()
+            && !edit.keepsLinks()
+        ? edit
+        : null;
+  }
+
   /** Returns the departures of the prepared edit, until its activation. */
   public List<Move> listPendingDepartures() {
     return edit == null || !status.phase().isBefore(Phase.ACTIVATED)

@@ -63,6 +63,31 @@ public final class PartialTable {
     return partialsByParent.getOrDefault(parent, List.of());
   }
 
+  /** Returns the {@link PartialLayout#TOPOLOGY_DIGEST} that the partial's parent expects. */
+  public long computeExpectedDigest(Partial partial) {
+    return Combiner.computeDigest(partial.members, member -> views.topologyVersions[member]);
+  }
+
+  /** Returns the length that this partition's application gives the partials of {@code parent}. */
+  public int getRowLength(int parent) {
+    return PartialLayout.getFieldIndex(views.getLayout(parent).fieldCount());
+  }
+
+  /** Adds {@code row} to {@code sum}, which has other members of {@code partial}. */
+  public void addRow(Partial partial, long[] row, long[] sum) {
+    ViewLayout layout = views.getLayout(partial.parent);
+    for (int index = 0; index < RowLayout.FIRST_FIELD; index++) {
+      sum[index] += row[index];
+    }
+    for (int field = 0; field < layout.fieldCount(); field++) {
+      int index = PartialLayout.getFieldIndex(field);
+      long ifStale =
+          layout.combineValues(field, sum[index] + sum[index + 1], row[index] + row[index + 1]);
+      sum[index] = layout.combineValues(field, sum[index], row[index]);
+      sum[index + 1] = ifStale - sum[index];
+    }
+  }
+
   /** Creates the partials, once the {@link ViewTable} has all views. */
   void indexLinks() {
     for (int parent : views.getLinks().getAllParents()) {

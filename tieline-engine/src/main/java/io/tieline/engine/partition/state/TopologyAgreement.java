@@ -32,8 +32,7 @@ final class TopologyAgreement {
         agrees &=
             partial.row[PartialLayout.TOPOLOGY_DIGEST] != RowLayout.MIXED_TOPOLOGY
                 && partial.row[PartialLayout.TOPOLOGY_DIGEST]
-                    == Combiner.computeDigest(
-                        partial.members, member -> views.topologyVersions[member]);
+                    == graph.getPartials().computeExpectedDigest(partial);
       }
       int sign = views.arrivingViews.get(view) ? -1 : 1;
       long topologyVersion =

@@ -60,6 +60,17 @@ record ViewLayout(
             type.getSchema().name()));
   }
 
+  /** Returns what two disjoint sets of inputs contribute to {@code field} together. */
+  long combineValues(int field, long first, long second) {
+    if ((extremeMask >>> field & 1) == 0) {
+      return first + second;
+    }
+    // NULL - 1 wraps to the highest value, so any value is below an absent minimum.
+    return (minimumMask >>> field & 1) != 0
+        ? Math.min(first - 1, second - 1) + 1
+        : Math.max(first, second);
+  }
+
   long fieldMask() {
     return sumMask | extremeMask | derivedMask;
   }

@@ -122,6 +122,10 @@ public final class EditBuilder {
     departures.add(new Move(address, destinationId));
   }
 
+  boolean gainsActors() {
+    return gainsActors;
+  }
+
   boolean hasRecovery() {
     return recovery != null;
   }

@@ -249,6 +249,15 @@ public final class PlanAssembler {
                 : published.getVersion(id));
   }
 
+  /**
+   * Grows whenever the partition gains a source, also into a former handle, since feeds watch it.
+   */
+  private long getPublishedHandleCount(int partitionId) {
+    EditBuilder builder = getBuilder(partitionId);
+    int formerCount = EditVersions.findPublished(current.map(), partitionId).handleCount();
+    return Math.max(builder.getHandleBound(), formerCount + (builder.gainsActors() ? 1 : 0));
+  }
+
   private Map<Integer, PartitionEdit> createEdits(Map<Integer, SiteSummary> summaries) {
     long minimumVersion =
         1
@@ -263,7 +272,7 @@ public final class PlanAssembler {
     PartitionVersions transferVersions =
         PartitionVersions.create(builders.keySet(), this::getTransferVersion);
     PartitionVersions handleCounts =
-        PartitionVersions.create(editedIds, id -> getBuilder(id).getHandleBound());
+        PartitionVersions.create(editedIds, this::getPublishedHandleCount);
     summaries.replaceAll((siteIndex, summary) -> {
       SiteSummary former = current.map().getSites().get(siteIndex).summary();
       return new SiteSummary(

@@ -56,7 +56,9 @@ public final class TopologyPlanner {
   /**
    * The views that may reach an input over a new path, and their ancestors. The new path can be
    * behind the former one, so an ancestor needs a proof from after its own activation. Otherwise it
-   * could lose events that it has already shown.
+   * could lose events that it has already shown. A view that changes both its partition and its
+   * sources counts too, so that no ancestor uses its last row from the origin; see {@code
+   * MovingInputs}.
    */
   private final Set<ActorAddress> reroutedViews = new HashSet<>();
 
@@ -354,6 +356,9 @@ public final class TopologyPlanner {
           TopologyDiff.Kind.MOVED,
           "from " + describePartition(oldPartitionId) + " to " + describePartition(partitionId));
       planTransfer(address, oldPartitionId, partitionId);
+      if (!new HashSet<>(old.listSources()).equals(new HashSet<>(listSources(view)))) {
+        reroutedViews.add(address);
+      }
     } else {
       sameInputs = builder.hasInputs(old, view.inputs());
       if (!sameInputs || !old.parameters().equals(parameters)) {
@@ -399,6 +404,10 @@ public final class TopologyPlanner {
     if (settings.schemas().get(settings.findTypeIndex(address.type())).pinned()) {
       assembler.addPinnedView(new PinnedView(address, partitionId, view.attributes()));
     }
+  }
+
+  private static List<ActorAddress> listSources(ViewDefinition view) {
+    return view.sourceIds().stream().map(id -> new ActorAddress(view.sourceType(), id)).toList();
   }
 
   /** Returns the position of {@code input} in the edit of the parent's partition. */
