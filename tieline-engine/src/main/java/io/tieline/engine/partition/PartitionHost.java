@@ -398,6 +398,10 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
     return List.copyOf(partitions.keySet());
   }
 
+  List<Replica> listReplicas() {
+    return partitions.values().stream().map(Partition::getReplica).toList();
+  }
+
   public HistoryService getHistoryService() {
     return historyService;
   }

@@ -144,6 +144,29 @@ class FeedStatusTest {
   }
 
   @Test
+  void newOwnerDatesTheTokenOfADeadPredecessor() {
+    smallFeeds.getFirst().close();
+    FeedToken token = null;
+    for (int round = 0; round < 30; round++) {
+      fixture.runForMs(200);
+      token = fixture.postReading("http", 12, false, token);
+    }
+    long replyNs = fixture.cluster.getWorld().getTimeNs();
+    fixture.getOwner("transformer/T12").losePower();
+
+    fixture.postReading("http", 12, false, token);
+
+    long elapsedMs = (fixture.cluster.getWorld().getTimeNs() - replyNs) / 1_000_000;
+    assertThat(fixture.listFeeds())
+        .filteredOn(feed -> feed.name().equals("http"))
+        .singleElement()
+        .satisfies(feed -> {
+          assertThat(feed.estimated()).isFalse();
+          assertThat(feed.ageMs()).isBetween(elapsedMs, elapsedMs + 150);
+        });
+  }
+
+  @Test
   void smallFeedThatPostsEveryTwoSecondsNeverMakesTheRegionStale() {
     smallFeeds.getFirst().close();
     FeedToken token = null;

@@ -64,13 +64,13 @@ final class FeedTokens {
     if (timeNs >= firstTokenNs && timeNs <= log.getNowNs()) {
       return timeNs;
     }
+    long latestNs = Proof.NO_TIME;
     for (TokenRange range : formerRanges) {
-      timeNs = range.findIssueTimeNs(token);
-      if (timeNs != Proof.NO_TIME && !log.isExpired(timeNs)) {
-        return timeNs;
-      }
+      latestNs = Math.max(latestNs, range.findIssueTimeNs(token));
     }
-    return Proof.NO_TIME;
+    // A deposed owner can still issue tokens, but they announce no release of this one.
+    latestNs = Math.min(latestNs, firstTokenNs);
+    return latestNs == Proof.NO_TIME || log.isExpired(latestNs) ? Proof.NO_TIME : latestNs;
   }
 
   /**

@@ -16,6 +16,11 @@ public record TokenRange(long firstToken, long lastToken, long referenceToken, l
     return new TokenRange(input.readLong(), input.readLong(), input.readLong(), requestNs);
   }
 
+  /** Includes the tokens that the owner may issue within {@code durationNs}. */
+  public TokenRange extendBy(long durationNs) {
+    return new TokenRange(firstToken, lastToken + durationNs, referenceToken, referenceNs);
+  }
+
   /** Writes a range of this node, with its clock at {@code nowNs}. */
   public WireWriter write(WireWriter output, long nowNs) {
     return output
