@@ -94,19 +94,18 @@ final class IngestSession implements ConnectionListener {
     if (!connection.getPeer().role().includes(Role.INGEST)) {
       throw new MalformedDataException("writing events requires the role ingest");
     }
-    if (frames.tryAdmitFrame()) {
-      readMessages(frame);
-    } else {
+    if (!frames.tryRunFrame(() -> readMessages(frame, false))) {
       queuedFrameCount++;
       timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
-      frames.addFrame(this, frame.readRaw(frame.getRemaining()));
+      byte[] bytes = frame.readRaw(frame.getRemaining());
+      frames.addFrame(bytes.length, late -> runQueuedFrame(bytes, late));
     }
   }
 
-  void runQueuedFrame(byte[] frame) {
+  private void runQueuedFrame(byte[] frame, boolean late) {
     queuedFrameCount--;
     try {
-      readMessages(new WireReader(frame));
+      readMessages(new WireReader(frame), late);
     } catch (MalformedDataException exception) {
       loop.getLog().logWarning("closing an ingest connection: " + exception.getMessage());
       connection.close();
@@ -114,14 +113,15 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
-  private void readMessages(WireReader frame) {
+  /** The backfill of a {@code late} frame is refused. */
+  private void readMessages(WireReader frame, boolean late) {
     while (frame.hasRemaining() && !closed) {
       connection.checkQueuedBytes(MAX_QUEUED_BYTES);
       IngestMessage type = IngestMessage.readType(frame);
       int partitionId = frame.readVarInt();
       IngestTarget target = targets.findIngestTarget(partitionId);
       switch (type) {
-        case BATCH -> submitBatch(partitionId, target, frame);
+        case BATCH -> submitBatch(partitionId, target, frame, late);
         case QUERY -> answerQuery(partitionId, target, readFeed(frame));
         case RELAY_QUERY -> relayQuery(new RelayedQuery(partitionId, readFeed(frame)));
         case CONFIRM_FEED -> confirmFeed(target, frame.readString(), frame.readLong());
@@ -149,7 +149,8 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
-  private void submitBatch(int partitionId, @Nullable IngestTarget target, WireReader frame) {
+  private void submitBatch(
+      int partitionId, @Nullable IngestTarget target, WireReader frame, boolean late) {
     long number = frame.readVarLong();
     String feed = readFeed(frame);
     boolean backfill = frame.readBoolean();
@@ -167,7 +168,7 @@ final class IngestSession implements ConnectionListener {
     if (target == null) {
       answerQuery(partitionId, null, feed);
       reply.onRefused(EventResult.OWNER_UNREACHABLE);
-    } else if (pendingCount > MAX_PENDING_BATCHES) {
+    } else if (pendingCount > MAX_PENDING_BATCHES || (backfill && late)) {
       reply.onRefused(EventResult.OVERLOADED);
     } else if (handles.sumChecksums(target, null) != checksumSum) {
       handles.sumChecksums(

@@ -123,7 +123,8 @@ public final class Node {
     partitionHost.setMapSupplier(directory::getMap);
     partitionHost.setServingCheck(() -> !directory.isObsolete());
     partitionHost.setFeedTokenExchange(
-        new FeedTokenExchange(loop, partitionHost, controlServer, controlClient, directory::findEndpoint));
+        new FeedTokenExchange(
+            loop, partitionHost, controlServer, controlClient, directory::findEndpoint));
     logStore = new WriteAheadLog(loop, disk);
     ReplicationAddresses addresses =
         new ReplicationAddresses(loop, directory, controlServer, this::updateAddresses);

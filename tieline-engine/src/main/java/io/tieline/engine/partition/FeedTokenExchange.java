@@ -18,8 +18,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a new owner accept the feed tokens of its predecessor. An HTTP gateway would otherwise lose a
- * whole round of its feed at each change of owner, and the partition's views have no proof until
+ * Lets a new owner accept the feed tokens of its predecessor. An HTTP gateway would otherwise lose
+ * a whole round of its feed at each change of owner, and the partition's views have no proof until
  * every feed has confirmed.
  *
  * <p>The predecessor may be dead, so each follower regularly relates its clock to the owner's
