@@ -154,10 +154,8 @@ public final class SourceEditor {
   /** Lets every frozen source accept events again, except those in {@code excludedActors}. */
   public static void releaseSources(ActorGraph graph, Set<ActorAddress> excludedActors) {
     SourceTable sources = graph.getSources();
-    for (int handle = 0; handle < sources.getCount(); handle++) {
-      if ((sources.getMetadata(handle) & (SourceTable.FROZEN | SourceTable.REMOVED))
-              == SourceTable.FROZEN
-          && !excludedActors.contains(graph.getSourceAddress(handle))) {
+    for (int handle : sources.frozenHandles.stream().toArray()) {
+      if (!excludedActors.contains(graph.getSourceAddress(handle))) {
         sources.unfreezeSource(handle);
         FeedTable.Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
         if (feed != null && feed.isTransitFeed()) {
@@ -206,6 +204,7 @@ public final class SourceEditor {
           .initializeRow(new SourceCursor(sources, graph.types).moveTo(handle));
     } else {
       state.importSource(graph, handle);
+ sources.frozenHandles.set(handle);
     }
     return handle;
   }
@@ -216,6 +215,7 @@ public final class SourceEditor {
     sources.setView(handle, 0);
     sources.removeIdentity(handle);
     sources.tombstoneCount++;
+ sources.frozenHandles.clear(handle);
   }
 
   static void requireCondition(boolean condition, ActorAddress address, String problem) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import java.util.BitSet;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.history.KeyBounds;
 import io.tieline.engine.history.ReadingHistory;
@@ -87,6 +88,9 @@ public final class SourceTable {
 
   /** While it is 0, a look-up need not read the row. */
   int tombstoneCount;
+
+ /** The sources that are frozen and not removed, so that a release reads no other row. */
+ final BitSet frozenHandles = new BitSet(0);
 
   /** Gets the handle of each source that is removed. */
   IntConsumer removalListener = handle -> {};
@@ -376,10 +380,12 @@ public final class SourceTable {
 
   void freezeSource(int handle) {
     rows[handle * stride + METADATA] |= FROZEN;
+ frozenHandles.set(handle);
   }
 
   void unfreezeSource(int handle) {
     rows[handle * stride + METADATA] &= ~FROZEN;
+ frozenHandles.clear(handle);
   }
 
   public void ensureCapacity(int sourceCount) {
