@@ -133,8 +133,9 @@ public final class ActorGraph {
     sources.tombstoneCount = 0;
     for (int handle = 0; handle < sources.getCount(); handle++) {
       if (sources.isRemoved(handle)) {
-        sources.tombstoneCount++; } else {
- sources.frozenHandles.set(handle, sources.isFrozen(handle));
+        sources.tombstoneCount++;
+      } else {
+        sources.frozenHandles.set(handle, sources.isFrozen(handle));
         views
             .getNode(SourceTable.extractView(sources.getMetadata(handle)))
             .sources()

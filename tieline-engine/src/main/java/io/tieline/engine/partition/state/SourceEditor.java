@@ -204,7 +204,7 @@ public final class SourceEditor {
           .initializeRow(new SourceCursor(sources, graph.types).moveTo(handle));
     } else {
       state.importSource(graph, handle);
- sources.frozenHandles.set(handle);
+      sources.frozenHandles.set(handle);
     }
     return handle;
   }
@@ -215,7 +215,7 @@ public final class SourceEditor {
     sources.setView(handle, 0);
     sources.removeIdentity(handle);
     sources.tombstoneCount++;
- sources.frozenHandles.clear(handle);
+    sources.frozenHandles.clear(handle);
   }
 
   static void requireCondition(boolean condition, ActorAddress address, String problem) {

@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import java.util.BitSet;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.history.KeyBounds;
 import io.tieline.engine.history.ReadingHistory;
@@ -18,6 +17,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -89,8 +89,8 @@ public final class SourceTable {
   /** While it is 0, a look-up need not read the row. */
   int tombstoneCount;
 
- /** The sources that are frozen and not removed, so that a release reads no other row. */
- final BitSet frozenHandles = new BitSet(0);
+  /** The sources that are frozen and not removed, so that a release reads no other row. */
+  final BitSet frozenHandles = new BitSet(0);
 
   /** Gets the handle of each source that is removed. */
   IntConsumer removalListener = handle -> {};
@@ -380,12 +380,12 @@ public final class SourceTable {
 
   void freezeSource(int handle) {
     rows[handle * stride + METADATA] |= FROZEN;
- frozenHandles.set(handle);
+    frozenHandles.set(handle);
   }
 
   void unfreezeSource(int handle) {
     rows[handle * stride + METADATA] &= ~FROZEN;
- frozenHandles.clear(handle);
+    frozenHandles.clear(handle);
   }
 
   public void ensureCapacity(int sourceCount) {

@@ -331,9 +331,12 @@ public final class ShedBaseline {
 
   void write(WireWriter output) {
     output.writeVarLong(hashes.length).writeVarLong(samplingWeight).writeVarLong(stage.ordinal());
+    // An open baseline has the lower bounds of an earlier shed that was merged into it.
+    boolean hasReductions = Arrays.stream(reductions).anyMatch(value -> value != UNSETTLED);
+    output.writeBoolean(hasReductions);
     for (int index = 0; index < hashes.length; index++) {
       output.writeLong(hashes[index]).writeSignedVarLong(weights[index]);
-      if (stage != Stage.OPEN) {
+      if (hasReductions) {
         output.writeSignedVarLong(reductions[index]);
       }
     }
@@ -343,10 +346,11 @@ public final class ShedBaseline {
     int count = input.readCount();
     ShedBaseline baseline = new ShedBaseline(new long[count], new long[count], input.readVarLong());
     Stage stage = input.readEnum(Stage.values());
+    boolean hasReductions = input.readBoolean();
     for (int index = 0; index < count; index++) {
       baseline.hashes[index] = input.readLong();
       baseline.weights[index] = input.readSignedVarLong();
-      baseline.reductions[index] = stage == Stage.OPEN ? UNSETTLED : input.readSignedVarLong();
+      baseline.reductions[index] = hasReductions ? input.readSignedVarLong() : UNSETTLED;
     }
     return baseline.withReductions(baseline.reductions, stage);
   }

@@ -128,4 +128,18 @@ final class ShedBaselineTest {
   void theStoredHashIsStable() {
     assertThat(hashMeter(1)).isEqualTo(0xBB28D97440D9039EL);
   }
+
+  @Test
+  void theEncodingOfAMergedBaselineKeepsTheEarlierShedsReductions() {
+    ShedBaseline measured =
+        createBaseline(new long[] {2_000}).withSettlements(createBaseline(new long[] {500}));
+    ShedBaseline merged = measured.mergeWith(createBaseline(new long[] {1_500}));
+    WireWriter output = new WireWriter();
+    merged.write(output);
+
+    ShedBaseline decoded = ShedBaseline.read(new WireReader(output.toByteArray()));
+
+    assertThat(decoded.isMeasured()).isFalse();
+    assertThat(decoded.computeReduction(0, 2_000, false)).isEqualTo(500);
+  }
 }
