@@ -61,6 +61,11 @@ final class LinkTestCluster {
   private boolean usesFirstNode;
 
   LinkTestCluster(long seed, int siteCount, int nodesPerSite) {
+    this(seed, siteCount, nodesPerSite, nodesPerSite);
+  }
+
+  /** Only the first {@code ownerCount} nodes of each site have replicas. */
+  LinkTestCluster(long seed, int siteCount, int nodesPerSite, int ownerCount) {
     world = new SimulatedWorld(seed);
     world.setConditions((from, to) -> {
       if (blocked.test(from, to)) {
@@ -79,7 +84,7 @@ final class LinkTestCluster {
         new ClusterMap(
             new ClusterSettings(1, "model", Map.of(), schemas, 1_000, 6_000),
             IntStream.range(0, siteCount)
-                .mapToObj(site -> createSite(site, nodesPerSite))
+                .mapToObj(site -> createSite(site, nodesPerSite, ownerCount))
                 .toList());
     map.getSites().forEach(site -> site.nodes().forEach(node -> startNode(node.name())));
     for (SiteMap site : map.getSites()) {
@@ -90,18 +95,21 @@ final class LinkTestCluster {
     }
   }
 
-  private SiteMap createSite(int siteIndex, int nodeCount) {
+  private SiteMap createSite(int siteIndex, int nodeCount, int ownerCount) {
     String site = Character.toString('a' + siteIndex);
     List<NodeInfo> siteNodes = new ArrayList<>();
     List<PartitionInfo> partitions = new ArrayList<>();
     List<PinnedView> pinnedViews = new ArrayList<>();
     for (int index = 0; index < nodeCount; index++) {
       String name = site + index;
-      int id = PartitionInfo.createId(siteIndex, index + 1);
       siteNodes.add(new NodeInfo(name, site, SimulatedWorld.getEndpoint(name), ""));
+    }
+    for (int index = 0; index < ownerCount; index++) {
+      String name = site + index;
+      int id = PartitionInfo.createId(siteIndex, index + 1);
       partitions.add(
           new PartitionInfo(
-              id, IntStream.range(index, index + 3).mapToObj(i -> site + i % nodeCount).toList()));
+              id, IntStream.range(index, index + 3).mapToObj(i -> site + i % ownerCount).toList()));
       pinnedViews.add(new PinnedView(addActor("region", name, id).address, id, Map.of()));
     }
     PartitionInfo catalog = new PartitionInfo(PartitionInfo.createId(siteIndex, 0), List.of());
@@ -126,6 +134,20 @@ final class LinkTestCluster {
     map =
         map.withSite(
             map.getHomeSite(partitionId).withGroup(new PartitionInfo(partitionId, replicas)));
+  }
+
+  /** Gives the replicas of {@code formerName} to {@code newName}. Ownership does not move. */
+  void replaceReplicas(String formerName, String newName) {
+    for (SiteMap site : map.getSites()) {
+      for (PartitionInfo partition : site.partitions()) {
+        setReplicas(
+            partition.id(),
+            partition.replicas().stream()
+                .map(name -> name.equals(formerName) ? newName : name)
+                .toList());
+      }
+    }
+    mapListeners.forEach(Runnable::run);
   }
 
   void finishTopologyChange(String siteName) {

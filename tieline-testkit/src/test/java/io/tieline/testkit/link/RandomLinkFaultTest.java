@@ -27,16 +27,27 @@ class RandomLinkFaultTest {
     return LongStream.range(firstSeed, firstSeed + Long.getLong("link.seeds", 8));
   }
 
+  static LongStream listEveryFourthSeed() {
+    return listSeeds().filter(seed -> seed % 4 == 0);
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   @Tag("slow")
   void readsAreCorrectUnderFaultsAndConvergeAfterThem(long seed) {
-    new Scenario(seed).run();
+    new Scenario(seed, false).run();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listEveryFourthSeed")
+  @Tag("slow")
+  void readsThroughDedicatedRelaysAreCorrectAndConverge(long seed) {
+    new Scenario(seed, true).run();
   }
 
   @Test
   void checkerDetectsAProofFromTheFuture() {
-    Scenario scenario = new Scenario(1);
+    Scenario scenario = new Scenario(1, false);
     scenario.partitions.forEach(
         partition -> scenario.cluster.proofTimes.put(partition.id(), nowNs -> nowNs + 100 * MS));
     assertThatThrownBy(scenario::run).hasMessageContaining("understates");
@@ -50,9 +61,12 @@ class RandomLinkFaultTest {
     final List<LinkTestCluster.Client> clients = new ArrayList<>();
     boolean faulty = true;
 
-    Scenario(long seed) {
+    Scenario(long seed, boolean hasDedicatedRelays) {
       random = new SplittableRandom(seed);
-      cluster = new LinkTestCluster(seed, random.nextInt(2, 4), random.nextInt(3, 6));
+      cluster =
+          hasDedicatedRelays
+              ? new LinkTestCluster(seed, 2, 17, random.nextInt(4, 15))
+              : new LinkTestCluster(seed, random.nextInt(2, 4), random.nextInt(3, 6));
       cluster
           .getMap()
           .getSites()
