@@ -29,6 +29,15 @@ final class MovedSources {
 
   private ClusterMap map;
 
+  /** The indexes of the queues to which the table has had a route. */
+  private final BitSet usedQueues = new BitSet();
+
+  private final BitSet selectedSources = new BitSet();
+
+  /** What {@link #selectedSources} derives from: by queue index, {@link #listDepartures}. */
+  private List<@Nullable List<Departures>> departuresByQueue = List.of();
+
+  /** {@code sources} must have no route yet. */
   MovedSources(IngestRouter router, SourceTable sources, ClusterMap map) {
     this.router = router;
     this.sources = sources;
@@ -72,21 +81,50 @@ final class MovedSources {
     return findEditVersion(map, partitionId) >= editVersion;
   }
 
-  /** The result includes the sources without a route. */
+  /** Call this after the source got a route. */
+  void onLocated(int source) {
+    long route = sources.getRoute(source);
+    int queueIndex = (int) (route >>> 32);
+    usedQueues.set(queueIndex);
+    selectedSources.set(
+        source,
+        queueIndex < departuresByQueue.size()
+            && mayInclude(departuresByQueue.get(queueIndex), (int) route));
+  }
+
+  /**
+   * Returns a read-only set. It reads the table only if a partition with routes has other
+   * departures than at the last call, and then also selects the sources without a route.
+   */
   BitSet selectSources() {
-    List<@Nullable List<Departures>> departuresByQueue = new ArrayList<>();
-    for (int index = 0; index < router.getQueueCount(); index++) {
-      departuresByQueue.add(listDepartures(router.getQueueByIndex(index)));
+    List<@Nullable List<Departures>> present = new ArrayList<>();
+    boolean[] affectedQueues = new boolean[usedQueues.length()];
+    for (int index = 0; index < affectedQueues.length; index++) {
+      List<Departures> departures =
+          usedQueues.get(index) ? listDepartures(router.getQueueByIndex(index)) : List.of();
+      present.add(departures);
+      affectedQueues[index] = departures == null || !departures.isEmpty();
     }
-    BitSet selected = new BitSet();
-    for (int source = 0; source < sources.getCount(); source++) {
-      long route = sources.getRoute(source);
-      if (route == SourceTable.NO_ROUTE
-          || mayInclude(departuresByQueue.get((int) (route >>> 32)), (int) route)) {
-        selected.set(source);
+    if (!present.equals(departuresByQueue)) {
+      departuresByQueue = present;
+      selectedSources.clear();
+      if (present.stream().anyMatch(departures -> departures == null || !departures.isEmpty())) {
+        scanRoutes(affectedQueues);
       }
     }
-    return selected;
+    return selectedSources;
+  }
+
+  private void scanRoutes(boolean[] affectedQueues) {
+    for (int source = 0, count = sources.getCount(); source < count; source++) {
+      long route = sources.getRoute(source);
+      int queueIndex = (int) (route >>> 32);
+      if (route == SourceTable.NO_ROUTE
+          || (affectedQueues[queueIndex]
+              && mayInclude(departuresByQueue.get(queueIndex), (int) route))) {
+        selectedSources.set(source);
+      }
+    }
   }
 
   /** Returns null if any source may have left the partition since {@link #baseMap}. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,7 @@ final class RouteVerifier {
     sources.setRoute(source, (long) queueIndex << 32 | Directory.getHandle(location));
     verifiedSources.clear(source);
     outdatedRoutes.onLocated(source);
+    Objects.requireNonNull(movedSources, "a route needs a map").onLocated(source);
   }
 
   /**
