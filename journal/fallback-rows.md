@@ -17,4 +17,4 @@ On two real sites with 8,000 transformers behind the cut, six first reads took 0
 older than the cut. The first version missed the one-second read timeout for a Java client without a site, which waited a further
 400 ms before it probed the relays.
 
-A search for an unlocated view asks every holder in the site. That has not been measured in a site of 250 nodes.
+A search for an unlocated view asks every holder in the site, so [readers share it](bugs/fallback-searches-slow-cold-start.md). That has not been measured in a site of 250 nodes.
