@@ -41,6 +41,9 @@ final class PinnedCopies {
         boolean holder = relayIndex >= 0 && relayIndex < holderCount;
         // A former holder keeps what its successor cannot get from the owner at present.
         boolean cutOff = cache.getPath(partition.id()).isEmpty();
+        if (!holder && (!cutOff || copies.isEmpty())) {
+          continue;
+        }
         for (ActorAddress address : cache.listPinnedViews(partition.id())) {
           Pin pin = new Pin(partition.id(), address);
           if (holder || (cutOff && copies.containsKey(pin))) {

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The newest known map of every site. Immutable, so any thread may read it. */
@@ -18,6 +20,7 @@ public final class ClusterMap {
   private final Map<String, NodeInfo> nodes = new HashMap<>();
   private final Map<Integer, PartitionInfo> partitions = new HashMap<>();
   private final Map<ActorAddress, PinnedView> pinnedViews = new HashMap<>();
+  private final Map<Class<?>, Object> derivedValues = new ConcurrentHashMap<>();
 
   /**
    * Creates a map; {@code sites} is ordered by site index, and its changes override {@code
@@ -125,7 +128,17 @@ public final class ClusterMap {
   }
 
   public @Nullable SiteMap findSite(String name) {
-    return sites.stream().filter(site -> site.name().equals(name)).findFirst().orElse(null);
+    for (SiteMap site : sites) {
+      if (site.name().equals(name)) {
+        return site;
+      }
+    }
+    return null;
+  }
+
+  /** Returns this map's one instance of {@code type}, which must be safe for any thread. */
+  public <T> T getDerivedValue(Class<T> type, Function<ClusterMap, T> factory) {
+    return type.cast(derivedValues.computeIfAbsent(type, key -> factory.apply(this)));
   }
 
   public SiteMap getHomeSite(int partitionId) {

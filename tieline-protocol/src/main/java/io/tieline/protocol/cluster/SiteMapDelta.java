@@ -34,6 +34,9 @@ public record SiteMapDelta(
     boolean keepsSummary = base.summary().equals(target.summary());
     SiteMap changes =
         target
+            .withPartitions(
+                listChanged(base.partitions(), target.partitions(), PartitionInfo::id),
+                listChanged(base.pinnedViews(), target.pinnedViews(), PinnedView::address))
             .withSummary(keepsSummary ? SiteSummary.EMPTY : target.summary())
             .withSettings(
                 new SiteSettings(
@@ -43,10 +46,7 @@ public record SiteMapDelta(
                         target.settings().changes(),
                         SiteSettings.Change::key)))
             .withNodes(
-                listChanged(base.nodes(), target.nodes(), NodeInfo::name), target.drainingNodes())
-            .withPartitions(
-                listChanged(base.partitions(), target.partitions(), PartitionInfo::id),
-                listChanged(base.pinnedViews(), target.pinnedViews(), PinnedView::address));
+                listChanged(base.nodes(), target.nodes(), NodeInfo::name), target.drainingNodes());
     return new SiteMapDelta(
         base.version(),
         changes,
@@ -104,17 +104,26 @@ public record SiteMapDelta(
   }
 
   private static <K, T> List<T> listChanged(List<T> base, List<T> target, Function<T, K> key) {
+    if (base.equals(target)) {
+      return List.of();
+    }
     Map<K, T> baseByKey = indexByKey(base, key);
     return target.stream().filter(item -> !item.equals(baseByKey.get(key.apply(item)))).toList();
   }
 
   private static <K, T> List<K> listRemoved(List<T> base, List<T> target, Function<T, K> key) {
+    if (base.equals(target)) {
+      return List.of();
+    }
     Map<K, T> targetByKey = indexByKey(target, key);
     return base.stream().map(key).filter(baseKey -> !targetByKey.containsKey(baseKey)).toList();
   }
 
   private static <K, T> List<T> merge(
       List<T> base, List<T> changed, List<K> removed, Function<T, K> key) {
+    if (changed.isEmpty() && removed.isEmpty()) {
+      return base;
+    }
     Map<K, T> merged = indexByKey(base, key);
     removed.forEach(merged::remove);
     merged.putAll(indexByKey(changed, key));

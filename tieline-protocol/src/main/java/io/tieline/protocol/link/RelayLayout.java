@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Assigns each partition its relays in each site.
@@ -41,7 +43,20 @@ public final class RelayLayout {
   /** With more nodes per dedicated relay, each would get too many partitions and clients. */
   private static final int MAX_NODES_PER_DEDICATED_RELAY = 10;
 
+  /** The results for the sites of one map. Routes and map listeners ask for each partition's. */
+  private static final class Results {
+    final Map<Integer, List<NodeInfo>> dedicatedRelaysBySite = new ConcurrentHashMap<>();
+    final Map<Long, List<String>> relaysBySiteAndPartition = new ConcurrentHashMap<>();
+  }
+
   private RelayLayout() {}
+
+  /** Returns empty results if {@code site} is not the instance in {@code map}. */
+  private static Results getResults(ClusterMap map, SiteMap site) {
+    return map.findSite(site.name()) == site
+        ? map.getDerivedValue(Results.class, ignored -> new Results())
+        : new Results();
+  }
 
   /** Returns whether {@code site} has more than {@link #MAX_FULL_MESH_NODES} nodes. */
   public static boolean isLarge(SiteMap site) {
@@ -50,9 +65,14 @@ public final class RelayLayout {
 
   /** Returns the dedicated relays of {@code site}, or an empty list if all of its nodes relay. */
   public static List<NodeInfo> listDedicatedRelays(ClusterMap map, SiteMap site) {
-    if (!isLarge(site)) {
-      return List.of();
-    }
+    return isLarge(site)
+        ? getResults(map, site)
+            .dedicatedRelaysBySite
+            .computeIfAbsent(site.getIndex(), index -> selectDedicatedRelays(map, site))
+        : List.of();
+  }
+
+  private static List<NodeInfo> selectDedicatedRelays(ClusterMap map, SiteMap site) {
     Set<String> excludedNames = new HashSet<>();
     for (SiteMap other : map.getSites()) {
       if (other.getHostName().equals(site.getHostName())) {
@@ -90,9 +110,14 @@ public final class RelayLayout {
   public static List<String> listRelays(ClusterMap map, PartitionInfo partition, SiteMap site) {
     List<NodeInfo> dedicatedRelays = listDedicatedRelays(map, site);
     if (!dedicatedRelays.isEmpty()) {
-      return selectByHash(dedicatedRelays, site, partition.id()).stream()
-          .map(NodeInfo::name)
-          .toList();
+      return getResults(map, site)
+          .relaysBySiteAndPartition
+          .computeIfAbsent(
+              (long) site.getIndex() << Integer.SIZE | partition.id(),
+              key ->
+                  selectByHash(dedicatedRelays, site, partition.id()).stream()
+                      .map(NodeInfo::name)
+                      .toList());
     }
     String preferredOwner = partition.replicas().isEmpty() ? "" : partition.replicas().get(0);
     int ownerIndex = map.getHomeSite(partition.id()).findNodeIndex(preferredOwner);

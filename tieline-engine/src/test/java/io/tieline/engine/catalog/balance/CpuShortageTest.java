@@ -100,6 +100,11 @@ final class CpuShortageTest {
     assertThat(RelayLayout.listDedicatedRelays(map, site))
         .extracting(NodeInfo::name)
         .containsExactly("n25", "n27", "n28", "n29");
+    assertThat(RelayLayout.listDedicatedRelays(map, site))
+        .as("the result is computed once per map")
+        .isSameAs(RelayLayout.listDedicatedRelays(map, site));
+    assertThat(RelayLayout.listRelays(map, site.partitions().getFirst(), site))
+        .isSameAs(RelayLayout.listRelays(map, site.partitions().getFirst(), site));
   }
 
   @Test
