@@ -2,6 +2,7 @@ package io.tieline.engine.ingest;
 
 import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.ingest.Departures;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedKey;
@@ -22,6 +23,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +127,7 @@ final class IngestSession implements ConnectionListener {
         case QUERY -> answerQuery(partitionId, target, readFeed(frame));
         case RELAY_QUERY -> relayQuery(new RelayedQuery(partitionId, readFeed(frame)));
         case CONFIRM_FEED -> confirmFeed(target, frame.readString(), frame.readLong());
+        case FIND_SOURCES -> findSources(partitionId, target, frame);
         case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
         case CONFIRM_AFTER_BATCH ->
             getLastBatch(partitionId, frame.readVarLong()).feedToken = frame.readLong();
@@ -222,6 +225,24 @@ final class IngestSession implements ConnectionListener {
               (feed.isEmpty() ? FeedPresence.ABSENT : target.recordFeedQuery(feed)).ordinal())
           .writeLong(target.createFeedToken(feed));
     }
+  }
+
+  private void findSources(int partitionId, @Nullable IngestTarget target, WireReader frame) {
+    int typeIndex = frame.readVarInt();
+    long number = frame.readVarLong();
+    Map<String, Integer> handlesById = new LinkedHashMap<>();
+    for (String id : LookupCodec.readIds(frame)) {
+      int handle = target == null ? -1 : target.findSourceHandle(typeIndex, id);
+      if (handle >= 0) {
+        handlesById.put(id, handle);
+      }
+    }
+    startReply(IngestMessage.FOUND_SOURCES, partitionId)
+        .writeVarLong(typeIndex)
+        .writeVarLong(number)
+        .writeList(
+            handlesById.entrySet(),
+            (output, entry) -> output.writeString(entry.getKey()).writeVarLong(entry.getValue()));
   }
 
   private void relayQuery(RelayedQuery query) {

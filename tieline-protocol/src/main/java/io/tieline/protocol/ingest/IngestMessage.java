@@ -69,7 +69,14 @@ public enum IngestMessage {
    * To a client, before an {@link #OWNER}: the {@link Departures} of the partition's latest edit,
    * once on each connection and from that edit's freeze on.
    */
-  DEPARTURES;
+  DEPARTURES,
+  /** To a node: type index, a number that the reply repeats, and a list of source ids. */
+  FIND_SOURCES,
+  /**
+   * To a client: that type index and number, and the id and handle of each of those sources that
+   * the node has as the partition's owner.
+   */
+  FOUND_SOURCES;
 
   private static final IngestMessage[] VALUES = values();
 

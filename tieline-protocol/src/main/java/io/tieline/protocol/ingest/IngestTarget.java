@@ -34,6 +34,11 @@ public interface IngestTarget {
    */
   int getHandleChecksum(long handle);
 
+  /** Returns the handle of the partition's source {@code id}, or -1. */
+  default int findSourceHandle(int typeIndex, String id) {
+    return -1;
+  }
+
   /** Returns whether {@code feed} was the last to write some source of the partition. */
   boolean hasFeed(String feed);
 

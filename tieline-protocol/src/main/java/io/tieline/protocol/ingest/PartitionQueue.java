@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import java.util.ArrayList;
@@ -48,6 +49,8 @@ final class PartitionQueue {
    */
   private static final long MAX_CONFIRMATION_RESEND_AGE_NS = 300_000_000L;
 
+  private static final long MOVE_HINT_RETENTION_NS = 3_000_000_000L;
+
   private record SentConfirmation(long token, long sendTimeNs) {}
 
   private static final EventResult[] RESULTS = EventResult.values();
@@ -69,6 +72,9 @@ final class PartitionQueue {
 
   /** Sent again if the next answer comes from a new owner, whose token they may well hold. */
   private final Map<String, SentConfirmation> sentConfirmations = new LinkedHashMap<>();
+
+  /** By partition id, when an {@link IngestMessage#FEED_MOVES} of any feed last named it. */
+  private final Map<Integer, Long> moveHintTimesNs = new LinkedHashMap<>();
 
   private final Set<String> unsentClosures = new LinkedHashSet<>();
   private final Set<String> unsentQueries = new LinkedHashSet<>();
@@ -193,6 +199,17 @@ final class PartitionQueue {
       waitingBatches.removeIf(batch -> batch.lane() == lane);
       sentBatches.values().removeIf(batch -> batch.lane() == lane);
     }
+  }
+
+  /** Returns the partitions to which sources of this one have recently been moving. */
+  List<PartitionQueue> listMoveDestinations() {
+    long minTimeNs = router.loop.getNowNs() - MOVE_HINT_RETENTION_NS;
+    moveHintTimesNs.values().removeIf(timeNs -> timeNs < minTimeNs);
+    ClusterMap map = router.directory.getMap();
+    return moveHintTimesNs.keySet().stream()
+        .filter(id -> map != null && map.findPartition(id) != null)
+        .map(router::getQueue)
+        .toList();
   }
 
   /** Asks the owner for a token. The query is not repeated if it is lost. */
@@ -410,7 +427,14 @@ final class PartitionQueue {
       case FEED_MOVES -> {
         Set<TokenListener> listeners = tokenListeners.getOrDefault(input.readString(), Set.of());
         List<Integer> destinationIds = input.readList(WireReader::readVarInt);
+        destinationIds.forEach(id -> moveHintTimesNs.put(id, router.loop.getNowNs()));
         List.copyOf(listeners).forEach(listener -> listener.onMove(this, destinationIds));
+      }
+      case FOUND_SOURCES -> {
+        int typeIndex = input.readVarInt();
+        RouteVerifier verifier =
+            router.routeCache.getSourceTable(typeIndex).getVerifier(router, typeIndex);
+        verifier.forwarder.onSourcesFound(partitionId, input);
       }
       case NOT_OWNER -> {
         if (route.onNotOwner(source, input.readString())) {

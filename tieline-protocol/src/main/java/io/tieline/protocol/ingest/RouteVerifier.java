@@ -31,6 +31,7 @@ final class RouteVerifier {
   private static final long RETRY_INTERVAL_NS = 3_000_000_000L;
 
   final RoutePrefetcher prefetcher;
+  final SourceForwarder forwarder;
 
   private final IngestRouter router;
   private final int typeIndex;
@@ -64,6 +65,7 @@ final class RouteVerifier {
     this.router = router;
     this.sources = sources;
     prefetcher = new RoutePrefetcher(router, typeIndex, sources, this);
+    forwarder = new SourceForwarder(router, typeIndex, sources, this);
     timer = router.loop.createTimer(this::runStep);
   }
 

@@ -72,6 +72,9 @@ final class SourceLocator {
     /** The epoch of the attempt whose result is awaited, or {@link #NO_ATTEMPT}. */
     int attemptEpoch = NO_ATTEMPT;
 
+    /** Whether the {@link SourceForwarder} has ended it. Queues and calls may still list it. */
+    boolean forwarded;
+
     @Nullable LongPredicate obsoleteTags;
     long retryNs;
 
@@ -225,6 +228,9 @@ final class SourceLocator {
             && !stream.verifier.hasMoved(source, queue);
     long route = stream.sources.getRoute(source);
     stream.sources.setRoute(source, SourceTable.NO_ROUTE);
+    if (reason == EventResult.DEPARTED) {
+      stream.verifier.forwarder.addSource(source, queue);
+    }
     Lookup lookup = getLookup(stream.sources.getId(source), moving || misroutedSources.get(source));
     if (!frozen) {
       lookup.frozenLocation = -1;
@@ -305,6 +311,7 @@ final class SourceLocator {
       }
     }
     timer.cancel();
+    stream.verifier.forwarder.removeLocator(this);
     router.addBufferedEvents(-waitingCount - unreachableCount);
     // Open calls keep this locator reachable, and clear() would retain the collections' arrays.
     lookups = new HashMap<>();
@@ -316,6 +323,7 @@ final class SourceLocator {
 
   private Lookup getLookup(String id, boolean delayed) {
     restartOutdatedLookups();
+    stream.verifier.forwarder.addLocator(id, this);
     Lookup lookup = lookups.get(id);
     if (lookup == null) {
       lookup = new Lookup(id);
@@ -394,6 +402,7 @@ final class SourceLocator {
     } else if (!delayedLookups.isEmpty()) {
       timer.scheduleBy(delayedLookups.element().retryNs);
     }
+    started.removeIf(lookup -> lookup.forwarded);
     unansweredIdCount += started.size();
     List<Lookup> frozenLookups =
         started.stream().filter(lookup -> lookup.frozenLocation >= 0).toList();
@@ -408,8 +417,25 @@ final class SourceLocator {
     }
   }
 
+  /**
+   * Ends the look-up of {@code id}, unless its events must pass the {@link DelayedEventFilter}.
+   *
+   * @param current whether no topology change has followed the query
+   */
+  void onForwarded(String id, long location, boolean current) {
+    Lookup lookup = lookups.get(id);
+    if (lookup != null && delayedEventFilter == null) {
+      restartOutdatedLookups();
+      lookup.forwarded = true;
+      lookup.attemptEpoch = NO_ATTEMPT;
+      completeLookup(lookup, location, Long.MIN_VALUE, current ? routeEpoch : NO_ATTEMPT);
+    }
+  }
+
   private void excludeSite(Lookup lookup, int siteIndex) {
-    if (!stream.isClosed() && (lookup.absentSites & getSiteBit(siteIndex)) == 0) {
+    if (!stream.isClosed()
+        && !lookup.forwarded
+        && (lookup.absentSites & getSiteBit(siteIndex)) == 0) {
       countLookup(lookup, -1);
       lookup.absentSites |= getSiteBit(siteIndex);
       countLookup(lookup, 1);
@@ -651,7 +677,9 @@ final class SourceLocator {
         return false;
       }
       Lookup lookup = startedLookups.get(idIndex);
-      return hasFeedEvents(lookup) && (lookup.absentSites & getSiteBit(siteIndex)) == 0;
+      return hasFeedEvents(lookup)
+          && !lookup.forwarded
+          && (lookup.absentSites & getSiteBit(siteIndex)) == 0;
     }
 
     @Override

@@ -320,6 +320,12 @@ public final class PartitionOwner implements IngestTarget {
   }
 
   @Override
+  public int findSourceHandle(int typeIndex, String id) {
+    int handle = graph.findHandle(typeIndex, id);
+    return handle >= 0 && graph.isSourceType(typeIndex) ? handle : -1;
+  }
+
+  @Override
   public EditVersions getEditVersions() {
     return change.getAnnouncedVersions();
   }
