@@ -16,17 +16,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica set and one spare, on machines that deny their nodes a core. Durations are virtual. */
+/** A replica set on machines that deny their nodes a core. Durations are virtual. */
 final class SlowMachineTest {
   private static final long UNLIMITED_NS = 1_000 * SECOND;
 
-  private final GridFixture grid = new GridFixture(3, 1, 6, 40).initialize();
+  private final GridFixture grid = new GridFixture(3, 1, 5, 40).initialize();
   private final GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME).subList(0, 5));
 
   /** The last member of the set also leads the catalog. */
   @ParameterizedTest
   @ValueSource(strings = {"site-a-1", "site-a-5"})
-  void nodeAtHalfSpeedLosesItsPartitionsOnceAndThenItsReplicas(String nodeName) {
+  void nodeAtHalfSpeedLosesItsPartitionsOnce(String nodeName) {
     grid.world.runFor(10 * SECOND);
     SimulatedNode node = grid.cluster.getNode(nodeName);
     long expectedTermSum = sumTerms() + countLedGroups(node);
@@ -36,12 +36,7 @@ final class SlowMachineTest {
     assertThat(countLedGroups(node)).isZero();
     assertThat(listSlowNodes()).containsExactly(nodeName);
 
-    grid.cluster.waitUntil(
-        "the spare has replaced the slow node",
-        60 * SECOND,
-        () -> node.getNode().getReplicationHost().getStatuses().isEmpty());
-    assertThat(grid.getHomeSite().listGroups())
-        .allSatisfy(group -> assertThat(group.replicas()).hasSize(5).contains("site-a-6"));
+    grid.world.runFor(12 * SECOND);
     assertThat(sumTerms()).isEqualTo(expectedTermSum);
     assertThat(traffic.getStaleReadCount()).isZero();
     traffic.stopAndCheckCounts();

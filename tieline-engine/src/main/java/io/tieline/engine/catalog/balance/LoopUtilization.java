@@ -20,6 +20,9 @@ final class LoopUtilization {
   /** Below this share of a core, the latency of wake-ups would dominate {@link #getSlowdown}. */
   private static final double MIN_CPU_SHARE = 0.1;
 
+  /** What owning one more partition added to a loop on 120 virtual servers. */
+  private static final double PARTITION_CPU_SHARE = 0.12;
+
   /** Until a loop has run for this long, look-ups and uncompiled code saturate it at any load. */
   private static final long WARM_UP_NS = 25_000_000_000L;
 
@@ -72,6 +75,20 @@ final class LoopUtilization {
   /** Returns by which factor the loop's work took longer than its CPU time. */
   double getSlowdown() {
     return 1 + getWaitShare() / Math.max(MIN_CPU_SHARE, computeMedian(cpuShares));
+  }
+
+  /**
+   * Returns the busy share that the loop would have with {@code addedCount} more partitions. Unlike
+   * their events, it reflects the machine's speed, and the work for views, links and rules.
+   */
+  double predictBusyShare(int addedCount) {
+    return computeMedian(cpuShares)
+        + getWaitShare()
+        + addedCount * PARTITION_CPU_SHARE * getSlowdown();
+  }
+
+  boolean hasCapacityFor(int addedCount) {
+    return predictBusyShare(addedCount) < NEAR_SATURATION;
   }
 
   /** Of an even number of values, returns the higher of the two in the middle. */

@@ -26,6 +26,9 @@ final class MovePlan {
   /** A new pair of peers costs as much as this share of the moved partition's load. */
   private static final double NEW_PEER_COST = 0.4;
 
+  /** A smaller difference between two nodes' busy shares is noise, so their loads decide. */
+  static final double BUSY_SHARE_STEP = 0.1;
+
   final ReplicaPolicy policy;
   final List<String> drainingNodes;
 
@@ -42,6 +45,7 @@ final class MovePlan {
   private final Map<String, Set<String>> peers = new HashMap<>();
   private final Map<String, Integer> moveCounts = new HashMap<>();
   private final Map<String, Long> ownedSourceCounts = new HashMap<>();
+  private final Map<String, Integer> gainedCounts = new HashMap<>();
   private int freeMoveCount;
 
   MovePlan(SiteMap site, SiteObserver observer) {
@@ -154,6 +158,7 @@ final class MovePlan {
   void moveOwner(PartitionInfo group, String target, String reason) {
     ownerLoads.merge(group.replicas().getFirst(), -observer.getLoad(group.id()), Double::sum);
     ownerLoads.merge(target, observer.getLoad(group.id()), Double::sum);
+    gainedCounts.merge(target, PartitionInfo.isCatalog(group.id()) ? 0 : 1, Integer::sum);
     List<String> replicas = listOtherReplicas(group, target);
     replicas.addFirst(target);
     addMove(group, replicas, reason);
@@ -191,8 +196,22 @@ final class MovePlan {
         .min(
             Comparator.comparing(observer::isSlow)
                 .thenComparing(observer::isStalling)
+                .thenComparingLong(name -> Math.round(predictBusyShare(name) / BUSY_SHARE_STEP))
                 .thenComparingDouble(name -> getLoad(ownerLoads, name)))
         .orElse(null);
+  }
+
+  /** Returns the node's busy share with one partition more than this round has given it. */
+  double predictBusyShare(String nodeName) {
+    return observer.getUtilization(nodeName).predictBusyShare(countGains(nodeName) + 1);
+  }
+
+  boolean hasCapacity(String nodeName) {
+    return observer.getUtilization(nodeName).hasCapacityFor(countGains(nodeName) + 1);
+  }
+
+  private int countGains(String nodeName) {
+    return gainedCounts.getOrDefault(nodeName, 0);
   }
 
   static double getLoad(Map<String, Double> loads, String nodeName) {

@@ -114,10 +114,11 @@ final class MovePlanner {
             group -> loads.merge(group.replicas().getFirst(), getLatestLoad(group), Double::sum));
     List<String> targets =
         plan.usableNodes.stream()
-            .filter(name -> 2 * getLoad(loads, name) < getLoad(loads, source))
             .filter(name -> observer.isStable(name) && !observer.isSlow(name))
-            .filter(name -> !isSaturated(name) && !isOverloaded(name) && !plan.isBusy(name))
+            .filter(name -> plan.hasCapacity(name) && !isOverloaded(name) && !plan.isBusy(name))
             .toList();
+    List<String> lightTargets =
+        targets.stream().filter(name -> 2 * getLoad(loads, name) < getLoad(loads, source)).toList();
     List<PartitionInfo> groups =
         site.partitions().stream()
             .filter(group -> group.replicas().getFirst().equals(source))
@@ -127,18 +128,49 @@ final class MovePlanner {
             .toList();
     for (PartitionInfo group : groups) {
       double load = getLatestLoad(group);
-      targets.stream()
-          .filter(name -> group.replicas().contains(name) && observer.isServing(name, group.id()))
+      lightTargets.stream()
+          .filter(name -> canOwn(name, group))
           .min(Comparator.comparingDouble(name -> getLoad(loads, name)))
           .filter(name -> getLoad(loads, source) - getLoad(loads, name) > MIN_GAP_PER_LOAD * load)
           .ifPresent(target -> {
-            plan.moveOwner(group, target, source + " is near its capacity");
-            plan.markBusy(target);
-            observer.recordOwnerMove(group.id());
+            spreadPartition(group, target);
             loads.merge(source, -load, Double::sum);
             loads.merge(target, load, Double::sum);
           });
     }
+    if (!groups.isEmpty() && groups.stream().noneMatch(plan::isMoving)) {
+      spreadByBusyShare(source, groups.getFirst(), targets);
+    }
+  }
+
+  /**
+   * Moves one of several partitions although the events are divided evenly, as when the owner also
+   * computes a view with many inputs. The busy shares must date from after the last change.
+   */
+  private void spreadByBusyShare(String source, PartitionInfo group, List<String> targets) {
+    List<PartitionInfo> owned =
+        site.partitions().stream()
+            .filter(other -> other.replicas().getFirst().equals(source))
+            .toList();
+    if (owned.size() < 2 || group.replicas().stream().anyMatch(observer::hasRecentTakeover)) {
+      return;
+    }
+    double maxBusyShare =
+        observer.getUtilization(source).predictBusyShare(0) - MovePlan.BUSY_SHARE_STEP;
+    targets.stream()
+        .filter(name -> canOwn(name, group) && plan.predictBusyShare(name) < maxBusyShare)
+        .min(Comparator.comparingDouble(plan::predictBusyShare))
+        .ifPresent(target -> spreadPartition(group, target));
+  }
+
+  private boolean canOwn(String nodeName, PartitionInfo group) {
+    return group.replicas().contains(nodeName) && observer.isServing(nodeName, group.id());
+  }
+
+  private void spreadPartition(PartitionInfo group, String target) {
+    plan.moveOwner(group, target, group.replicas().getFirst() + " is near its capacity");
+    plan.markBusy(target);
+    observer.recordOwnerMove(group.id());
   }
 
   private double getLatestLoad(PartitionInfo group) {

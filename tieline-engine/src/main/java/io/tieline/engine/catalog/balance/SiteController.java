@@ -238,7 +238,8 @@ public final class SiteController {
       boolean allowed =
           !termObserver.getUtilization(preferred).wasNearSaturation()
               && (returnAllowed
-                  || termObserver.getUtilization(owner.nodeName()).wasNearSaturation());
+                  || termObserver.isRelievedBy(
+                      owner.nodeName(), preferred, Collections.frequency(targets, preferred) + 1));
       boolean transferring =
           ((allowed && Collections.frequency(targets, preferred) < MAX_TRANSFERS_PER_TARGET)
                   || targets.size() < maxTransferCount)

@@ -44,8 +44,8 @@ final class SiteObserver {
   /** How long a new owner's process compiles the code that it has not run before. */
   private static final long TAKEOVER_PERIOD_NS = 10_000_000_000L;
 
-  /** This exceeds a node's first slow period, so its slowness has lasted or has recurred. */
-  private static final long PERSISTENTLY_SLOW_AFTER_NS = 35_000_000_000L;
+  /** A host's other tenants mostly leave within a minute, and copying replicas costs more. */
+  private static final long PERSISTENTLY_SLOW_AFTER_NS = 300_000_000_000L;
 
   /** A node that was dead or slow relays again only after it was ready for this long. */
   private static final long RELAY_AFTER_NS = 60_000_000_000L;
@@ -248,6 +248,16 @@ final class SiteObserver {
   long getOwnershipAgeNs(int groupId) {
     Ownership ownership = ownerships.get(groupId);
     return ownership == null ? Long.MAX_VALUE : roundTimeNs - ownership.sinceNs();
+  }
+
+  /**
+   * Returns whether {@code source} is near saturation, and {@code target} would not be with {@code
+   * addedCount} more partitions. The busy share of a new owner does not show its load yet.
+   */
+  boolean isRelievedBy(String source, String target, int addedCount) {
+    return getUtilization(source).isNearSaturation()
+        && getUtilization(target).hasCapacityFor(addedCount)
+        && !hasRecentTakeover(target);
   }
 
   boolean hasRecentTakeover(String nodeName) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses for each partition the follower that stays warm and wins the election if its owner fails.
@@ -16,7 +17,7 @@ import java.util.Map;
  *
  * <p>A preferred owner that does not own its partition is its successor, so it is also warm for a
  * transfer. A new successor must first restore and replay, so a choice changes only for a clear
- * gain, and during a peak only if the former successor is unusable or {@linkplain #isUnfit unfit}.
+ * gain, and during a peak only if the former successor is unusable or owns too much.
  */
 final class SuccessorPlanner {
   /** The cost of applying a partition as its successor, relative to owning it. */
@@ -27,6 +28,12 @@ final class SuccessorPlanner {
 
   /** The present successor stays unless another has less load by this share of the partition's. */
   private static final double MIN_GAIN_PER_LOAD = 1.25;
+
+  /**
+   * For a node whose takeover would probably cause another election. It is below {@link
+   * #GAIN_WEIGHT}, because one follower must not get all of an owner's partitions.
+   */
+  private static final double ELECTION_RISK_PENALTY = 2;
 
   private final SiteMap site;
   private final SiteObserver observer;
@@ -79,43 +86,42 @@ final class SuccessorPlanner {
     double load = observer.getLoad(group.id());
     String former = successors.get(group.id());
     List<String> candidates = listCandidates(group, owner);
-    List<String> fitCandidates =
-        candidates.stream().filter(name -> !isUnfit(name, candidates)).toList();
-    if (former != null
-        && observer.isAtPeak()
-        && (fitCandidates.isEmpty() || fitCandidates.contains(former))) {
+    if (former != null && observer.isAtPeak() && !ownsTooMuch(former, candidates)) {
       return;
     }
     if (former != null) {
       addLoad(owner, former, -load);
     }
-    (fitCandidates.isEmpty() ? candidates : fitCandidates)
-        .stream()
-            .min(
-                Comparator.comparing((String name) -> !name.equals(group.replicas().getFirst()))
-                    .thenComparingDouble(name ->
-                        getLoad(loads, name)
-                            + GAIN_WEIGHT * getLoad(getGains(owner), name)
-                            - (name.equals(former)
-                                ? MIN_GAIN_PER_LOAD * SUCCESSOR_COST * load
-                                : 0)))
-            .ifPresent(name -> {
-              successors.put(group.id(), name);
-              addLoad(owner, name, load);
-            });
+    candidates.stream()
+        .min(
+            Comparator.comparing((String name) ->
+                    !name.equals(group.replicas().getFirst()) || observer.isStalling(name))
+                .thenComparingDouble(name ->
+                    getLoad(loads, name)
+                        + GAIN_WEIGHT * getLoad(getGains(owner), name)
+                        + load * getPenalty(name, former, candidates)))
+        .ifPresent(name -> {
+          successors.put(group.id(), name);
+          addLoad(owner, name, load);
+        });
   }
 
-  /**
-   * Returns whether a takeover by the node would probably cause another election: it stalls, or has
-   * already taken over so much that it owns twice as many partitions as another candidate.
-   */
-  private boolean isUnfit(String nodeName, List<String> candidates) {
+  /** Returns what counts against the node beside its load, relative to the partition's load. */
+  private double getPenalty(String nodeName, @Nullable String former, List<String> candidates) {
+    if (ownsTooMuch(nodeName, candidates)) {
+      return ELECTION_RISK_PENALTY;
+    }
+    if (nodeName.equals(former)) {
+      return -MIN_GAIN_PER_LOAD * SUCCESSOR_COST;
+    }
+    return observer.isStalling(nodeName) ? ELECTION_RISK_PENALTY : 0;
+  }
+
+  /** Returns whether the node owns twice as many partitions as another candidate, and several. */
+  private boolean ownsTooMuch(String nodeName, List<String> candidates) {
     int ownedCount = ownedCounts.getOrDefault(nodeName, 0);
-    return observer.isStalling(nodeName)
-        || candidates.stream()
-            .filter(name -> !observer.isStalling(name))
-            .map(name -> ownedCounts.getOrDefault(name, 0))
-            .anyMatch(otherCount -> ownedCount >= 2 * Math.max(1, otherCount));
+    return candidates.stream()
+        .anyMatch(name -> ownedCount >= 2 * Math.max(1, ownedCounts.getOrDefault(name, 0)));
   }
 
   private void addLoad(SiteObserver.Owner owner, String successor, double load) {

@@ -68,6 +68,36 @@ final class CpuShortageTest {
   }
 
   @Test
+  void partitionGoesToTheLeastBusyMember() {
+    waitShares.putAll(Map.of("n10", 0.1, "n11", 0.1, "n12", 0.6, "n14", 0.1));
+    runRounds(10);
+
+    assertThat(moves.getFirst().group().replicas()).startsWith("n13");
+  }
+
+  @Test
+  void spareReplacesANodeOnlyAfterMinutesOfSlowness() {
+    waitShares.put("n12", 0.6);
+    runRounds(10);
+    moves.clear();
+
+    runRounds(280);
+    assertThat(moves).isEmpty();
+    runRounds(20);
+    assertThat(moves.getFirst().group().replicas()).contains("n25").doesNotContain("n12");
+  }
+
+  @Test
+  void saturatedOwnerOfTwoPartitionsGivesOneToAnOwnerWithIdleTime() {
+    site = site.withGroup(new PartitionInfo(12, listReplicas(11)));
+    usualWaitShare = 0.28;
+    waitShares.putAll(Map.of("n11", 0.47, "n12", 0.4, "n13", 0.1));
+    runRounds(12);
+
+    assertThat(moves).singleElement().matches(move -> move.group().replicas().indexOf("n13") == 0);
+  }
+
+  @Test
   void setWhoseMembersMostlyWaitKeepsItsOwners() {
     waitShares.putAll(Map.of("n10", 0.6, "n11", 0.6, "n12", 0.6));
     runRounds(10);
@@ -148,7 +178,10 @@ final class CpuShortageTest {
       observer.recordRound(site, statuses, second * SECOND);
       site = site.withSlowNodes(observer.listSlowNodes(site));
       successors = SuccessorPlanner.planSuccessors(site, observer, successors);
-      moves.addAll(new MovePlanner(site, observer).planMoves());
+      for (MovePlanner.Move move : new MovePlanner(site, observer).planMoves()) {
+        moves.add(move);
+        site = site.withGroup(move.group());
+      }
     }
   }
 
