@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.lookup;
 
+import java.util.HashMap;
 import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.Role;
@@ -18,6 +19,10 @@ final class IdIndex {
   private final NodeDirectory directory;
   private final SitePeers peers;
   private final Map<IndexShard.Key, IndexShard> shards = new LinkedHashMap<>();
+  /** By shard, also while the topology is changing. */
+  private final Map<Integer, ShardContent> contents = new HashMap<>();
+
+  private int contentShardCount;
   private List<HintChannel> channels = List.of();
   private @Nullable SiteMap layoutSite;
 
@@ -43,15 +48,25 @@ final class IdIndex {
       return;
     }
     layoutSite = site;
-    int shardCount = site.topologyStable() ? IndexLayout.countShards(site) : 0;
+    int shardCount = IndexLayout.countShards(site);
+    if (shardCount != contentShardCount) {
+      contentShardCount = shardCount;
+      contents.clear();
+    }
     channels = new ArrayList<>();
     List<IndexShard.Key> keys = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
       IndexShard.Key key = new IndexShard.Key(shard, shardCount, site.topologyVersion());
       List<String> holders = IndexLayout.listHolders(site, shard);
-      channels.add(new HintChannel(key, holders, peers));
-      if (holders.contains(directory.getSelf().name())) {
-        keys.add(key);
+      boolean holdsShard = holders.contains(directory.getSelf().name());
+      if (!holdsShard) {
+        contents.remove(shard);
+      }
+      if (site.topologyStable()) {
+        channels.add(new HintChannel(key, holders, peers));
+        if (holdsShard) {
+          keys.add(key);
+        }
       }
     }
     shards.forEach((key, shard) -> {
@@ -60,7 +75,10 @@ final class IdIndex {
       }
     });
     shards.keySet().retainAll(keys);
-    keys.forEach(key -> shards.computeIfAbsent(key, ignored -> new IndexShard(key, site, peers)));
+    for (IndexShard.Key key : keys) {
+      ShardContent content = contents.computeIfAbsent(key.shard(), shard -> new ShardContent(shard, shardCount));
+      shards.computeIfAbsent(key, ignored -> new IndexShard(key, content, site, peers));
+    }
   }
 
   private void handleHints(WireReader request, ControlCallback reply) {

@@ -13,7 +13,7 @@ import org.agrona.collections.Long2LongHashMap;
 /**
  * One shard of a site's id index: from an id's hash to its partition, for one topology version. It
  * is soft state, read from the partitions' owners a few at a time, and it answers while incomplete
- * by naming the partitions that it lacks.
+ * by naming the partitions that it lacks. A hint may then be outdated, which only costs a request.
  */
 final class IndexShard {
   /** The hint for a hash that no indexed partition has. No data partition has this id. */
@@ -40,11 +40,13 @@ final class IndexShard {
   private final SitePeers peers;
 
   private final Timer loadTimer;
-  private final Long2LongHashMap partitionsByHash = new Long2LongHashMap(ABSENT);
+  private final ShardContent content;
   private final Set<Integer> missingPartitions = new LinkedHashSet<>();
   private boolean closed;
 
-  IndexShard(Key key, SiteMap site, SitePeers peers) {
+  /** {@code content} is empty, or from an earlier version whose shard is closed. */
+ IndexShard(Key key, ShardContent content, SiteMap site, SitePeers peers) {
+ this.content = content;
     this.key = key;
     this.peers = peers;
 
@@ -54,7 +56,8 @@ final class IndexShard {
       missingPartitions.add(
           site.partitions().get((key.shard() * count / key.shardCount() + offset) % count).id());
     }
-    loadTimer = peers.getLoop().createTimer(this::loadPartitions);
+    content.retainPartitions(missingPartitions);
+ loadTimer = peers.getLoop().createTimer(this::loadPartitions);
     loadTimer.scheduleBy(peers.getLoop().getNowNs());
   }
 
@@ -66,7 +69,7 @@ final class IndexShard {
   WireWriter writeHints(WireReader request, WireWriter reply) {
     reply.writeList(missingPartitions, (writer, id) -> writer.writeVarLong(id));
     while (request.hasRemaining()) {
-      reply.writeVarLong(partitionsByHash.get(request.readLong()));
+      reply.writeVarLong(content.getHint(request.readLong()));
     }
     return reply;
   }
@@ -87,7 +90,7 @@ final class IndexShard {
             ReplicaQueryServer.HASH_METHOD,
             key.topologyVersion(),
             (partitionIds, output) -> {
-              output.writeVarLong(key.shard()).writeVarLong(key.shardCount());
+              content.writeRequest(partitionIds, output);
               return this::addHashes;
             },
             complete ->
@@ -99,15 +102,11 @@ final class IndexShard {
   }
 
   private void addHashes(List<Integer> partitionIds, WireReader result) {
-    for (int partitionId : partitionIds) {
-      for (int remaining = result.readInt(); remaining > 0; remaining--) {
-        long hash = result.readLong();
-        long previous = partitionsByHash.put(hash, partitionId);
-        if (previous != ABSENT && previous != partitionId) {
-          partitionsByHash.put(hash, AMBIGUOUS);
-        }
+ if (closed) { return; }
+ for (int partitionId : partitionIds) {
+if (content.readReply(partitionId, result)) {
+        missingPartitions.remove(partitionId);
       }
-      missingPartitions.remove(partitionId);
     }
   }
 }

@@ -40,7 +40,7 @@ final class ReplicaQueryServer {
   /** Arguments: type index, the id to start above, limit. Result: the ids. */
   static final String LIST_METHOD = "replica.list";
 
-  /** Arguments: shard, shard count. Result: for each covered partition, a count and the hashes. */
+  /** See {@link ShardContent#writeRequest} and {@link ShardContent#writeReply}. */
   static final String HASH_METHOD = "replica.hashes";
 
   private interface Evaluator {
@@ -212,23 +212,7 @@ final class ReplicaQueryServer {
 
   private void listHashes(
       Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result) {
-    int shard = arguments.readVarInt();
-    int shardCount = Math.max(1, arguments.readVarInt());
-    for (ActorIndex index : indexes.values()) {
-      int countOffset = result.skipBytes(Integer.BYTES);
-      for (int typeIndex = 0; typeIndex < countTypes(); typeIndex++) {
-        int hashedType = typeIndex;
-        index.forEachId(
-            typeIndex,
-            id -> {
-              long hash = IndexLayout.hashId(hashedType, id);
-              if (IndexLayout.getShard(hash, shardCount) == shard) {
-                result.writeLong(hash);
-              }
-            });
-      }
-      result.setInt(countOffset, (result.getLength() - countOffset - Integer.BYTES) / Long.BYTES);
-    }
+ShardContent.writeReply(Objects.requireNonNull(directory.getMap()).getSettings(), indexes, partitions, arguments, result);
   }
 
   private int countTypes() {

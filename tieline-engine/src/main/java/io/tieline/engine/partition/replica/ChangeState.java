@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.replica;
 
+import io.tieline.engine.partition.change.ActorChanges;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ChangeCommands;
@@ -71,6 +72,9 @@ public final class ChangeState {
   /** Those of the last edit that has frozen its sources. No snapshot has them. */
   private @Nullable Departures announcedDepartures;
 
+  /** Those of the last activated edit. No snapshot has them. */
+  private @Nullable ActorChanges lastActorChanges;
+
   private List<SiteLink> siteLinks = List.of();
 
   ChangeState() {}
@@ -124,6 +128,14 @@ public final class ChangeState {
   /** Returns null after a snapshot and for a reconciliation, which can also replace sources. */
   public @Nullable Departures findAnnouncedDepartures() {
     return announcedDepartures;
+  }
+
+  /** Returns how the actors differ from those at {@code editVersion}; null if that is unknown. */
+  public @Nullable ActorChanges findActorChangesSince(long editVersion) {
+    if (editVersion == versions.editVersion()) {
+      return new ActorChanges(editVersion, List.of(), List.of());
+    }
+    return lastActorChanges != null && lastActorChanges.baseVersion() == editVersion ? lastActorChanges : null;
   }
 
   private void announceDepartures(ActorGraph graph) {
@@ -494,7 +506,8 @@ public final class ChangeState {
     ActorGraph edited = graph;
     GraphEditor editor = getEdit().inPlace() ? null : getPreparation(graph).editor();
     preparation = null;
-    retainedExports.retainDepartures(status, getEdit(), graph, rules);
+    lastActorChanges = ActorChanges.create(versions.editVersion(), getEdit(), actor -> graph.findHandle(actor) >= 0);
+ retainedExports.retainDepartures(status, getEdit(), graph, rules);
     RecoverySteps.importArchivedRules(graph, getEdit(), rules);
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
@@ -567,6 +580,7 @@ public final class ChangeState {
   void restoreSnapshot(WireReader input, int formatVersion) {
     discardEdit();
     announcedDepartures = null;
+ lastActorChanges = null;
     status = ChangeStatus.read(input);
     editBytes = input.readBytes();
     edit = input.readBoolean() ? PartitionEdit.read(new WireReader(editBytes)) : null;
