@@ -25,11 +25,21 @@ The list is sent from the freeze on, so it usually precedes the map. Every doubt
 A subscriber looked up each actor that had no proof from after the change within 0.5 s. It now does so only if the owner is unreachable, or if the proof is 5 s old, as when an owner withholds its rows.
 A reachable owner reports the departure itself.
 
+## The id index
+
+Each change discarded the index. Every owner then hashed all of its ids once for each holder, six times in a site of 22 partitions, and each holder inserted its whole shard again.
+A shard's content now outlives the version. An owner sends the actors that its last edit added and removed, or everything if the holder lacks an earlier edit too.
+The index is still unused while the site is unstable: its hints would be wrong for exactly the ids that are then looked up.
+
 ## Results
 
-Simulated, with one client. Neither change was measured alone on real servers.
+Simulated, with one client. None of these changes was measured alone on real servers.
 
 | | Before | After |
 |---|---|---|
 | A reading of an unmoved meter waits for an isolated origin (`OutdatedRouteTest`) | It is looked up in every site, and holds back its feed until then | No look-up |
 | Look-up requests of a subscriber of four actors, 650 ms from two sites, in one change (`SubscriberLookupTest`) | 28 | 0 |
+| Frames with the hash of an unmoved meter (`IdIndexUpdateTest`) | One for each holder | 0 |
+
+**Wrong guess.** A router first scanned its whole table at each version of the map, which seemed negligible. That took 1% of the event loops' samples on four of the 120 servers, whose HTTP routers hold
+many routes. It now scans only when a partition that it uses has new departures.

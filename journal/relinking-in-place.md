@@ -47,6 +47,7 @@ Answering [look-ups](moved-routes.md) took several times that.
 ## What still grows with the partition
 
 - A destination starts a new [version history](version-histories.md), which rewrites each source's version and resends each subscribed row once.
-- A follower that is not the successor restores the next checkpoint, because it answers look-ups of ids and inputs.
+- A follower that is not the successor restores the next checkpoint, because it answers look-ups of ids and inputs. That took about 35 ms of a worker thread per server and change, estimated from the samples of four servers.
+  Restoring only on demand was not built: it would leave a follower's list of inputs outdated without a bound.
 - A relinked parent adds up its local inputs again, and `TopologyAgreement` reads every link.
-- An activation visits every rule state, and each holder of the site's id index loads all of its shard again.
+- An activation visits every rule state.

@@ -35,7 +35,8 @@ final class IdIndexUpdateTest {
   void aChangeSendsNoHashOfAMeterThatStaysAndLeavesNoAmbiguousHint() {
     grid.world.runFor(5 * SECOND);
     String movedId = transformers.getLast().meterIds().getLast();
-    long stayingHash = IndexLayout.hashId(METER_TYPE, transformers.getFirst().meterIds().getFirst());
+    long stayingHash =
+        IndexLayout.hashId(METER_TYPE, transformers.getFirst().meterIds().getFirst());
     countFramesWith(new String(new WireWriter().writeLong(stayingHash).toByteArray(), ISO_8859_1));
 
     removeMeter(transformers.size() - 1);
@@ -65,9 +66,11 @@ final class IdIndexUpdateTest {
       }
       grid.world.runFor(3 * SECOND);
 
-      List<String> ids = transformers.stream().flatMap(member -> member.meterIds().stream()).toList();
+      List<String> ids =
+          transformers.stream().flatMap(member -> member.meterIds().stream()).toList();
       grid.checkLocations(ids, grid.locateMeters(directory, ids));
-      assertThat(grid.locateMeters(directory, removedIds).locations()).containsOnly(Directory.UNKNOWN);
+      assertThat(grid.locateMeters(directory, removedIds).locations())
+          .containsOnly(Directory.UNKNOWN);
     }
   }
 
@@ -79,7 +82,9 @@ final class IdIndexUpdateTest {
       }
     }
     while (removedIds.size() > 3) {
-      addMeter(random.nextInt(transformers.size()), removedIds.remove(random.nextInt(removedIds.size())));
+      addMeter(
+          random.nextInt(transformers.size()),
+          removedIds.remove(random.nextInt(removedIds.size())));
     }
     addMeter(random.nextInt(transformers.size()), "added-" + addedCount++);
   }
@@ -100,7 +105,8 @@ final class IdIndexUpdateTest {
     Transformer former = transformers.get(transformerIndex);
     transformers.set(
         transformerIndex,
-        new Transformer(former.id(), former.substationId(), former.regionId(), HOME, former.ratingVa(), ids));
+        new Transformer(
+            former.id(), former.substationId(), former.regionId(), HOME, former.ratingVa(), ids));
   }
 
   private void applyChange() {

@@ -1,6 +1,5 @@
 package io.tieline.engine.catalog.lookup;
 
-import java.util.HashMap;
 import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.Role;
@@ -9,6 +8,7 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +19,7 @@ final class IdIndex {
   private final NodeDirectory directory;
   private final SitePeers peers;
   private final Map<IndexShard.Key, IndexShard> shards = new LinkedHashMap<>();
+
   /** By shard, also while the topology is changing. */
   private final Map<Integer, ShardContent> contents = new HashMap<>();
 
@@ -76,7 +77,8 @@ final class IdIndex {
     });
     shards.keySet().retainAll(keys);
     for (IndexShard.Key key : keys) {
-      ShardContent content = contents.computeIfAbsent(key.shard(), shard -> new ShardContent(shard, shardCount));
+      ShardContent content =
+          contents.computeIfAbsent(key.shard(), shard -> new ShardContent(shard, shardCount));
       shards.computeIfAbsent(key, ignored -> new IndexShard(key, content, site, peers));
     }
   }

@@ -8,7 +8,6 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * One shard of a site's id index: from an id's hash to its partition, for one topology version. It
@@ -45,8 +44,8 @@ final class IndexShard {
   private boolean closed;
 
   /** {@code content} is empty, or from an earlier version whose shard is closed. */
- IndexShard(Key key, ShardContent content, SiteMap site, SitePeers peers) {
- this.content = content;
+  IndexShard(Key key, ShardContent content, SiteMap site, SitePeers peers) {
+    this.content = content;
     this.key = key;
     this.peers = peers;
 
@@ -57,7 +56,7 @@ final class IndexShard {
           site.partitions().get((key.shard() * count / key.shardCount() + offset) % count).id());
     }
     content.retainPartitions(missingPartitions);
- loadTimer = peers.getLoop().createTimer(this::loadPartitions);
+    loadTimer = peers.getLoop().createTimer(this::loadPartitions);
     loadTimer.scheduleBy(peers.getLoop().getNowNs());
   }
 
@@ -102,9 +101,11 @@ final class IndexShard {
   }
 
   private void addHashes(List<Integer> partitionIds, WireReader result) {
- if (closed) { return; }
- for (int partitionId : partitionIds) {
-if (content.readReply(partitionId, result)) {
+    if (closed) {
+      return;
+    }
+    for (int partitionId : partitionIds) {
+      if (content.readReply(partitionId, result)) {
         missingPartitions.remove(partitionId);
       }
     }

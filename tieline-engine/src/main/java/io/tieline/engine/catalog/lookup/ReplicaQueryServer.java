@@ -212,7 +212,12 @@ final class ReplicaQueryServer {
 
   private void listHashes(
       Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result) {
-ShardContent.writeReply(Objects.requireNonNull(directory.getMap()).getSettings(), indexes, partitions, arguments, result);
+    ShardContent.writeReply(
+        Objects.requireNonNull(directory.getMap()).getSettings(),
+        indexes,
+        partitions,
+        arguments,
+        result);
   }
 
   private int countTypes() {

@@ -1,15 +1,13 @@
 package io.tieline.engine.catalog.lookup;
 
-import io.tieline.runtime.wire.MalformedDataException;
-import io.tieline.engine.partition.replica.PartitionState;
-import io.tieline.engine.partition.PartitionHost;
-import java.util.stream.IntStream;
-import org.agrona.collections.LongArrayList;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.ActorIndex;
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ActorChanges;
+import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.HeldVersion;
+import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HashMap;
@@ -18,9 +16,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The hashes of one shard of the id index, each partition's as of one of its edits. It outlives a
@@ -76,7 +76,8 @@ final class ShardContent {
         .writeVarLong(shardCount)
         .writeList(
             partitionIds,
-            (writer, id) -> revisions.getOrDefault(id, Revision.NONE).write(writer.writeVarLong(id)));
+            (writer, id) ->
+                revisions.getOrDefault(id, Revision.NONE).write(writer.writeVarLong(id)));
   }
 
   /**
@@ -86,7 +87,7 @@ final class ShardContent {
   static void writeReply(
       ClusterSettings settings,
       Map<Integer, ActorIndex> indexes,
- PartitionHost host,
+      PartitionHost host,
       WireReader request,
       WireWriter output) {
     HashWriter hashes =
@@ -101,7 +102,10 @@ final class ShardContent {
       if (state == null) {
         throw new MalformedDataException("only the owner of partition " + id + " lists its hashes");
       }
-      Revision present = new Revision(state.getChange().getVersions().editVersion(), Objects.requireNonNull(state.getGraph()).getHistory().getId());
+      Revision present =
+          new Revision(
+              state.getChange().getVersions().editVersion(),
+              Objects.requireNonNull(state.getGraph()).getHistory().getId());
       ActorChanges changes =
           HeldVersion.sharesLineage(known.historyId, present.historyId)
               ? state.getChange().findActorChangesSince(known.editVersion)
@@ -143,7 +147,8 @@ final class ShardContent {
     long previous = partitionsByHash.put(hash, partitionId);
     if (previous != IndexShard.ABSENT) {
       partitionsByHash.put(hash, IndexShard.AMBIGUOUS);
-      IntArrayList ids = partitionsByAmbiguousHash.computeIfAbsent(hash, (long _) -> new IntArrayList());
+      IntArrayList ids =
+          partitionsByAmbiguousHash.computeIfAbsent(hash, (long _) -> new IntArrayList());
       if (ids.isEmpty()) {
         ids.addInt((int) previous);
       }
@@ -183,9 +188,11 @@ final class ShardContent {
   }
 
   /** Writes lists of the hashes that belong to one shard, each after its count. */
-  private record HashWriter(ClusterSettings settings, int shard, int shardCount, WireWriter output) {
+  private record HashWriter(
+      ClusterSettings settings, int shard, int shardCount, WireWriter output) {
     void writeActors(List<ActorAddress> actors) {
-      writeList(() -> actors.forEach(actor -> writeHash(settings.findTypeIndex(actor.type()), actor.id())));
+      writeList(() ->
+          actors.forEach(actor -> writeHash(settings.findTypeIndex(actor.type()), actor.id())));
     }
 
     void writeAllActors(ActorIndex index) {

@@ -1,8 +1,8 @@
 package io.tieline.engine.partition.replica;
 
-import io.tieline.engine.partition.change.ActorChanges;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
+import io.tieline.engine.partition.change.ActorChanges;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
@@ -135,7 +135,9 @@ public final class ChangeState {
     if (editVersion == versions.editVersion()) {
       return new ActorChanges(editVersion, List.of(), List.of());
     }
-    return lastActorChanges != null && lastActorChanges.baseVersion() == editVersion ? lastActorChanges : null;
+    return lastActorChanges != null && lastActorChanges.baseVersion() == editVersion
+        ? lastActorChanges
+        : null;
   }
 
   private void announceDepartures(ActorGraph graph) {
@@ -506,8 +508,10 @@ public final class ChangeState {
     ActorGraph edited = graph;
     GraphEditor editor = getEdit().inPlace() ? null : getPreparation(graph).editor();
     preparation = null;
-    lastActorChanges = ActorChanges.create(versions.editVersion(), getEdit(), actor -> graph.findHandle(actor) >= 0);
- retainedExports.retainDepartures(status, getEdit(), graph, rules);
+    lastActorChanges =
+        ActorChanges.create(
+            versions.editVersion(), getEdit(), actor -> graph.findHandle(actor) >= 0);
+    retainedExports.retainDepartures(status, getEdit(), graph, rules);
     RecoverySteps.importArchivedRules(graph, getEdit(), rules);
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
@@ -580,7 +584,7 @@ public final class ChangeState {
   void restoreSnapshot(WireReader input, int formatVersion) {
     discardEdit();
     announcedDepartures = null;
- lastActorChanges = null;
+    lastActorChanges = null;
     status = ChangeStatus.read(input);
     editBytes = input.readBytes();
     edit = input.readBoolean() ? PartitionEdit.read(new WireReader(editBytes)) : null;
