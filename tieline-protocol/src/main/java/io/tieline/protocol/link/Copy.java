@@ -23,6 +23,9 @@ public final class Copy {
   /** Whether the upstream is asked for slow sweeps. It follows {@link #foregroundCount} lazily. */
   boolean background;
 
+  /** See {@link LinkCache#isUrgent}. */
+  boolean urgent;
+
   long releasedNs;
   long historyId = HeldVersion.UNKNOWN_HISTORY;
 

@@ -43,6 +43,7 @@ final class CopyTable extends ObservableRowTable {
   /** Whether a caller of {@link RowTables#getTable} may hold this object. */
   boolean permanent;
 
+  private final LinkCache cache;
   private final EventLoop loop;
   private final ProofSource detachedSource = new ProofSource(Proof.NONE);
   private final Map<ActorAddress, Copy> copiesByAddress = new HashMap<>();
@@ -60,6 +61,7 @@ final class CopyTable extends ObservableRowTable {
 
   CopyTable(LinkCache cache, int partitionId) {
     this.partitionId = partitionId;
+    this.cache = cache;
     loop = cache.loop;
     snapshots = new SharedSnapshots(cache, groups);
     routeSelector = new RouteSelector(cache, this);
@@ -76,6 +78,7 @@ final class CopyTable extends ObservableRowTable {
       rows.clearRow(copy.slot);
       copiesByAddress.put(address, copy);
       copy.background = background;
+      copy.urgent = cache.isUrgent(address);
       routeSelector.addCopy(copy);
     }
     copy.referenceCount++;

@@ -57,7 +57,9 @@ public abstract class LinkCache implements RowTables, ViewSource {
   private final Map<Integer, CopyTable> tables = new LinkedHashMap<>();
   private final Map<String, SubscriberConnection> connections = new LinkedHashMap<>();
   private final Map<Integer, List<ActorAddress>> pinnedViews = new HashMap<>();
+  private final Map<String, Integer> pinnedViewCountsByType = new HashMap<>();
   private @Nullable ClusterMap pinnedViewsMap;
+  private int partitionCount;
 
   /** When the scheduled tick is due; 0 if none is. A cache without links has no ticks. */
   private long tickDueNs;
@@ -163,19 +165,40 @@ public abstract class LinkCache implements RowTables, ViewSource {
 
   /** Returns the addresses of the partition's pinned views in the newest map. */
   public List<ActorAddress> listPinnedViews(int partitionId) {
+    indexPinnedViews();
+    return pinnedViews.getOrDefault(partitionId, List.of());
+  }
+
+  /**
+   * Returns whether the row's lag spans two commits: it is a partial, or of a pinned type with
+   * fewer views than the cluster has partitions, whose views must therefore link partials.
+   */
+  boolean isUrgent(ActorAddress address) {
+    if (nodeName.isEmpty()) {
+      return false;
+    }
+    indexPinnedViews();
+    return PartialAddress.isPartial(address)
+        || pinnedViewCountsByType.getOrDefault(address.type(), Integer.MAX_VALUE) < partitionCount;
+  }
+
+  private void indexPinnedViews() {
     ClusterMap map = directory.getMap();
     if (map != null && map != pinnedViewsMap) {
       pinnedViewsMap = map;
       pinnedViews.clear();
+      pinnedViewCountsByType.clear();
+      partitionCount = 0;
       for (SiteMap site : map.getSites()) {
+        partitionCount += site.partitions().size();
         for (PinnedView view : site.pinnedViews()) {
+          pinnedViewCountsByType.merge(view.address().type(), 1, Integer::sum);
           pinnedViews
               .computeIfAbsent(view.partitionId(), id -> new ArrayList<>())
               .add(view.address());
         }
       }
     }
-    return pinnedViews.getOrDefault(partitionId, List.of());
   }
 
   /** Returns how many of its partition's pinned views {@code table} has. */

@@ -2,6 +2,7 @@ package io.tieline.protocol.link;
 
 import io.tieline.api.LinkPriority;
 import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -53,6 +54,7 @@ final class Publisher {
   private final FrameEncoder encoder;
   private final Runnable timeoutListener;
   private final CreditWindow window;
+  private final Timer bulkTimer;
   private final PriorityClass[] classes = new PriorityClass[LinkPriority.values().length];
 
   /** Each writes one record about a channel or link; they precede every stream's records. */
@@ -74,6 +76,7 @@ final class Publisher {
     loop = pool.loop;
     limits = pool.limits;
     window = new CreditWindow(limits);
+    bulkTimer = loop.createTimer(this::requestFlush);
     lastFrameNs = loop.getNowNs();
     for (int index = 0; index < classes.length; index++) {
       classes[index] = new PriorityClass();
@@ -124,7 +127,13 @@ final class Publisher {
     }
     stream.scheduled = true;
     priorityClass.streams.add(stream);
-    requestFlush();
+    long dueNs = lastFrameNs + pool.getBulkIntervalNs();
+    if (stream.isUrgent() || loop.getNowNs() >= dueNs) {
+      requestFlush();
+    } else if (!flushRequested) {
+      // Usually an urgent row's frame takes the stream along before then.
+      bulkTimer.scheduleBy(dueNs);
+    }
   }
 
   void unscheduleStream(PublisherStream stream) {
@@ -194,6 +203,7 @@ final class Publisher {
   boolean flush() {
     long nowNs = loop.getNowNs();
     int flushedBytes = 0;
+    bulkTimer.cancel();
     while (!closed && hasWork() && window.hasCredit(nowNs)) {
       if (flushedBytes >= loop.varyConstant(MAX_FLUSH_BYTES, 128, 2000)) {
         requestFlush();
@@ -242,6 +252,7 @@ final class Publisher {
   /** Stops sending. The caller closes the links and channels. */
   void close() {
     closed = true;
+    bulkTimer.cancel();
     pool.removePublisher(this);
   }
 }

@@ -5,6 +5,8 @@ package io.tieline.protocol.link;
  *
  * @param framesPerSecond the budget that all of the class's connections share
  * @param dedicatedFramesPerSecond the same on a dedicated relay, which has no other work
+ * @param dedicatedBulkIntervalNs how long after a connection's last frame a dedicated relay sends
+ *     one that has no {@link LinkCache#isUrgent urgent} row
  * @param maxFlushIntervalNs the longest wait for a frame, which overrides the budget
  * @param proofIntervalNs the shortest time between two renewals of a stream's proofs
  * @param creditIntervalNs the time between two credit requests when little is sent
@@ -13,6 +15,7 @@ package io.tieline.protocol.link;
 record PublisherLimits(
     int framesPerSecond,
     int dedicatedFramesPerSecond,
+    long dedicatedBulkIntervalNs,
     long maxFlushIntervalNs,
     long proofIntervalNs,
     long creditIntervalNs,
@@ -20,8 +23,8 @@ record PublisherLimits(
     int maxWindowBytes) {
   static final PublisherLimits NODES =
       new PublisherLimits(
-          1_000, 1_000, 20_000_000L, 20_000_000L, 100_000_000L, 10_000_000_000L, 4 << 20);
+          1_000, 2_000, 30_000_000L, 20_000_000L, 20_000_000L, 100_000_000L, 10_000_000_000L, 4 << 20);
   static final PublisherLimits CLIENTS =
       new PublisherLimits(
-          400, 1_500, 40_000_000L, 40_000_000L, 500_000_000L, 120_000_000_000L, 192 << 10);
+          400, 2_000, 0, 40_000_000L, 40_000_000L, 500_000_000L, 120_000_000_000L, 192 << 10);
 }

@@ -19,7 +19,7 @@ final class PublisherPool {
   private static final int MAX_SLOWDOWN = 3;
 
   /** A dedicated relay's frames delay no commit, so it slows down only if it is this much later. */
-  private static final int DEDICATED_LATENESS_TOLERANCE = 4;
+  private static final int DEDICATED_LATENESS_TOLERANCE = 2;
 
   /** No slowdown extends a wait beyond this, which is well inside the silence timeouts. */
   private static final long MAX_WAIT_NS = 80_000_000;
@@ -75,6 +75,10 @@ final class PublisherPool {
 
   void removePublisher(Publisher publisher) {
     publishers.remove(publisher);
+  }
+
+  long getBulkIntervalNs() {
+    return dedicated ? limits.dedicatedBulkIntervalNs() : 0;
   }
 
   void requestFlush(Publisher publisher) {

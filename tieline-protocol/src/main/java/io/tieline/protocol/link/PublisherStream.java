@@ -50,6 +50,7 @@ final class PublisherStream {
   private final ArrayDeque<Integer> freeIndexes = new ArrayDeque<>(0);
   private @Nullable PublishedLink[] links = {};
   private int indexLimit;
+  private int urgentLinkCount;
 
   /** The indexes of the links that wait for the next sweep. */
   private BitSet changedLinks = new BitSet(0);
@@ -76,6 +77,7 @@ final class PublisherStream {
       links = Arrays.copyOf(links, index + index / 4 + 2);
     }
     links[index] = link;
+    urgentLinkCount += link.copy.urgent ? 1 : 0;
     return index;
   }
 
@@ -106,7 +108,12 @@ final class PublisherStream {
     changedLinks.clear(link.index);
     sweepLinks.clear(link.index);
     links[link.index] = null;
+    urgentLinkCount -= link.copy.urgent ? 1 : 0;
     freeIndexes.add(link.index);
+  }
+
+  boolean isUrgent() {
+    return urgentLinkCount > 0 && kind != StreamKind.BACKGROUND;
   }
 
   boolean hasWork() {
