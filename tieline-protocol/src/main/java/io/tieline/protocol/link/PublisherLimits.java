@@ -23,7 +23,14 @@ record PublisherLimits(
     int maxWindowBytes) {
   static final PublisherLimits NODES =
       new PublisherLimits(
-          1_000, 2_000, 30_000_000L, 20_000_000L, 20_000_000L, 100_000_000L, 10_000_000_000L, 4 << 20);
+          1_000,
+          2_000,
+          30_000_000L,
+          20_000_000L,
+          20_000_000L,
+          100_000_000L,
+          10_000_000_000L,
+          4 << 20);
   static final PublisherLimits CLIENTS =
       new PublisherLimits(
           400, 2_000, 0, 40_000_000L, 40_000_000L, 500_000_000L, 120_000_000_000L, 192 << 10);

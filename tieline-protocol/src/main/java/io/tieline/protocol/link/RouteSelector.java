@@ -414,7 +414,9 @@ final class RouteSelector {
     for (SubscriberChannel probe : probes.values()) {
       best = probe.getPinnedCopyCount() > best.getPinnedCopyCount() ? probe : best;
     }
-    if (!current.isResponsive() && cache.fallbackReader.needsRelay(table)) {
+    // A node that holds no pinned view can get one from its own upstream.
+    if (!current.isResponsive()
+        && (cache.fallbackReader.needsRelay(table) || isAwaitingPinnedView(true))) {
       return best != current
           ? best
           : probes.values().stream()
@@ -422,14 +424,20 @@ final class RouteSelector {
               .findFirst()
               .orElse(current);
     }
-    if (best != current) {
-      for (ActorAddress address : cache.listPinnedViews(table.partitionId)) {
-        if (table.findState(address) == RowTable.State.PENDING) {
-          return best;
-        }
+    return best != current && isAwaitingPinnedView(false) ? best : current;
+  }
+
+  /** With {@code needsReader}, a view that this node only keeps for its site does not count. */
+  private boolean isAwaitingPinnedView(boolean needsReader) {
+    for (ActorAddress address : cache.listPinnedViews(table.partitionId)) {
+      Copy copy = table.findCopy(address);
+      if (copy != null
+          && copy.state == RowTable.State.PENDING
+          && !(needsReader && copy.background)) {
+        return true;
       }
     }
-    return current;
+    return false;
   }
 
   /** Returns the rank below which routes are probed. */

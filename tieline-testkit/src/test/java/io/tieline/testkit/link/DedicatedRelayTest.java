@@ -17,12 +17,11 @@ class DedicatedRelayTest {
   private final List<ModelActor> regions =
       IntStream.range(0, OWNER_COUNT).mapToObj(index -> cluster.getRegion("a" + index)).toList();
 
-  private void subscribeClients(int count) {
+  private void startClients(int count) {
     for (int index = 0; index < count; index++) {
       LinkTestCluster.Client client = cluster.startClient("b", true);
       regions.forEach(region -> cluster.subscribe(client, region));
     }
-    cluster.waitUntilCurrent(2 * SECOND);
   }
 
   /** Returns the node of site b that subscribes at the owner for {@code subscriberName}. */
@@ -43,7 +42,8 @@ class DedicatedRelayTest {
 
   @Test
   void relayThatGetsReplicasHandsOverItsLinksAndNoOthersMove() {
-    subscribeClients(6);
+    startClients(6);
+    cluster.waitUntilCurrent(2 * SECOND);
     cluster.subscribeAll("b0", regions);
     cluster.runFor(SECOND);
     List<String> formerRelays = listRelays("b0");
@@ -80,15 +80,15 @@ class DedicatedRelayTest {
   }
 
   @Test
-  void newClientGetsPinnedViewsDuringACutWithTwoRelaysDown() {
+  void newClientsGetPinnedViewsDuringACutWithTwoRelaysDown() {
     cluster.runFor(2 * SECOND);
     cluster.blocked = LinkTestCluster::isCrossSite;
     cluster.getNode("b15").loop.crash(false);
     cluster.getNode("b16").loop.crash(true);
     cluster.runFor(SECOND);
 
-    LinkTestCluster.Client client = cluster.startClient("b", true);
-    regions.forEach(region -> cluster.subscribe(client, region));
+    // Some of them prefer the dead nodes, and then one that holds only some of the views.
+    startClients(10);
     cluster.waitUntil(() -> cluster.readers.stream().allMatch(CheckedReader::hasCopy), 2 * SECOND);
   }
 

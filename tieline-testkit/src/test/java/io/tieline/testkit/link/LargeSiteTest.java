@@ -65,7 +65,8 @@ final class LargeSiteTest {
         .doesNotContainAnyElementsOf(ownerNames)
         .noneMatch(name -> name.startsWith("client"));
     // 50 rounds to two followers, 25 heartbeats to the other two, and as many replies.
-    assertThat(frameCounts.get(Service.REPLICATION)).isLessThan(330 * ownerNames.size());
+    // Catalogs and requests for proofs add some. With rounds of 10 ms the total is about 500.
+    assertThat(frameCounts.get(Service.REPLICATION)).isLessThan(360 * ownerNames.size());
     // A frame per round to each site and to about two replicas, and credit for inputs.
     assertThat(frameCounts.get(Service.LINK)).isLessThan(250 * ownerNames.size());
   }
