@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.store.file.SegmentFiles;
 import io.tieline.testkit.simulation.oracle.ReadBackChecker;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,23 @@ final class SlowSearchTest {
     } else {
       fixture.world.schedule(10 * MS, () -> pollResults(fixture, listener));
     }
+  }
+
+  @Test
+  void aMoveDoesNotWaitForQueuedSearches() {
+    MoveFixture fixture = createFixture(1, 20);
+    for (SimulatedNode node : fixture.cluster.listNodes("a")) {
+      SegmentFiles files = node.getNode().getPartitionHost().getHistoryService().getFiles();
+      for (int count = 0; count < 500; count++) {
+        files.runSearch(_ -> {}, _ -> {});
+      }
+    }
+    long startNs = fixture.world.getTimeNs();
+
+    fixture.moveMeters(2);
+
+    assertThat(fixture.world.getTimeNs() - startNs).isLessThan(3_000 * MS);
+    fixture.ledger.checkMeters(Long.MAX_VALUE);
   }
 
   @Test

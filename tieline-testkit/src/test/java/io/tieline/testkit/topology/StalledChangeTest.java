@@ -4,6 +4,7 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.engine.partition.change.ChangeSchedule;
@@ -145,9 +146,12 @@ final class StalledChangeTest {
     // Site c must prepare last: it rightly discards a prepared edit that gets no heartbeats.
     cluster.getNetwork().addRule(pathsToSiteC, _ -> PathConditions.withDelay(800 * MS));
     CompletableFuture<Boolean> result = editor.applyPlan(plan);
+    for (PartitionInfo partition : plan.base().map().getSites().get(2).partitions()) {
+      fixture.waitForPhase(plan, partition.id(), Phase.LOCKED);
+    }
+    cluster.getNetwork().block(pathsToSiteC);
     fixture.waitForPhase(
         plan, cluster.locatePartition(ActorAddress.parse("transformer/T4")), Phase.PREPARED);
-    cluster.getNetwork().block(pathsToSiteC);
 
     fixture.world.runFor(15_000 * MS);
     assertThat(result).isNotDone();

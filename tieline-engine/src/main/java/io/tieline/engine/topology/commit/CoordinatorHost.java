@@ -54,6 +54,9 @@ public final class CoordinatorHost {
   /** By partition id: the sealed change whose activation has been requested. */
   private final Map<Integer, ChangeStatus> dueActivations = new HashMap<>();
 
+  /** By partition id: the last prepared change for whose site coordinator this node has connected. */
+  private final Map<Integer, ChangeStatus> connectedChanges = new HashMap<>();
+
   private long nextActivationNs = Long.MIN_VALUE;
 
   public CoordinatorHost(PartitionHost host, PartitionClient partitions, PhaseWaiter phaseWaiter) {
@@ -68,6 +71,9 @@ public final class CoordinatorHost {
   public void checkPartitions() {
     for (int partitionId : host.listPartitionIds()) {
       PartitionState state = host.findOwnedState(partitionId);
+      if (state != null && state.getChange().getStatus().phase() == Phase.PREPARED) {
+        connectEarly(partitionId, state.getChange());
+      }
       if (state == null || !state.getChange().getStatus().isInProgress()) {
         dueActivations.remove(partitionId);
         continue;
@@ -134,6 +140,14 @@ public final class CoordinatorHost {
       host.activateChange(partitionId);
     } else {
       checkTimer.scheduleBy(nextActivationNs);
+    }
+  }
+
+  private void connectEarly(int partitionId, ChangeState change) {
+    if (!change.getSchedule().partitionIds().isEmpty()
+        && !change.getStatus().equals(connectedChanges.put(partitionId, change.getStatus()))) {
+      SiteCoordinator.connectToParticipants(
+          partitions, change.getSchedule(), PartitionInfo.getSiteIndex(partitionId));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tieline.engine.topology.commit;
 
+import io.tieline.engine.topology.client.PartitionClient;
+import java.util.stream.Stream;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -34,6 +36,8 @@ final class SiteCoordinator {
 
   /** After a cut, the site must activate before the feeds of its frozen sources expire. */
   private static final long PROBE_TIMEOUT_NS = 300_000_000;
+
+  private static final long CONNECT_TIMEOUT_NS = 500_000_000;
 
   /** What the other coordinators wait for. Ordinals are sent. */
   enum Milestone {
@@ -73,6 +77,19 @@ final class SiteCoordinator {
         followerRelease.thenCompose(
             ignored -> steps.enterPhase(ids.subList(0, 1), Phase.SITE_RELEASED));
     arrivalRelease = releaseArrivals(followerRelease);
+  }
+
+  /**
+   * Finds and dials the owners that a coordinator will call, so that no source is frozen meanwhile.
+   * The coordinator meets any failure again.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  static void connectToParticipants(PartitionClient partitions, ChangeSchedule schedule, int siteIndex) {
+    PartitionClient client = partitions.withAdmin(partitions.getAdmin().withRetryTimeout(CONNECT_TIMEOUT_NS));
+    Stream.concat(schedule.listPartitionIds(siteIndex).stream(), schedule.listFirstPartitionIds().stream())
+        .distinct()
+        .forEach(client::readStatus);
+    client.getAdmin().readSite(partitions.getMap().getSites().get(siteIndex));
   }
 
   /** Returns whether this coordinator reaches {@code milestone} within {@code timeoutNs}. */
