@@ -35,10 +35,9 @@ import java.util.stream.Stream;
 /**
  * The initiator's side of a topology change. Use it on the loop of its {@link AdminClient}.
  *
- * <p>A plan is applied by locking every partition of the reachable sites with a compare-and-set on
- * the status that was read, staging the edits, and committing in the coordinator partition. Until
- * the commit nothing has changed, and the next change takes the locks over. After it the nodes
- * complete the change by themselves; see {@code ChangeCoordinator}.
+ * <p>A plan is applied by taking its locks (see {@link PlanLocker}), staging the edits, and committing
+ * in the coordinator partition. Until the commit nothing has changed, and the next change takes the
+ * locks over. After it the nodes complete the change by themselves; see {@code ChangeCoordinator}.
  */
 public final class TopologyEditor {
 
@@ -246,10 +245,12 @@ public final class TopologyEditor {
             plan.edits().keySet().stream().findFirst().orElse(0),
             plan.requiredVersions(),
             Phase.LOCKED);
+    PlanLocker locker = new PlanLocker(preparer, plan, change);
     CompletableFuture<?> preparation =
-        lockPartitions(preparer, plan, change)
+        locker.lockPartitions()
             .thenCompose(ignored ->
                 ChangeSteps.waitForAll(
+                    locker.confirmFirstLock(),
                     AdminClient.runForEach(
                         List.copyOf(plan.edits().values()),
                         edit ->
@@ -307,37 +308,6 @@ public final class TopologyEditor {
     return plan.isEmpty()
         ? CompletableFuture.completedFuture(true)
         : partitions.waitUntilFinished(change);
-  }
-
-  private static CompletableFuture<?> lockPartitions(
-      PartitionClient preparer, TopologyPlan plan, ChangeStatus change) {
-    Map<Integer, ClusterTopology.Part> parts = plan.base().partitions();
-    // A prepared edit may be discarded only after its coordinator can no longer commit it.
-    List<Integer> conflictingIds =
-        parts.values().stream()
-            .map(ClusterTopology.Part::status)
-            .filter(status -> status.phase() == Phase.PREPARED)
-            .map(ChangeStatus::coordinatorId)
-            .distinct()
-            .toList();
-    if (plan.isEmpty() && conflictingIds.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    Function<Integer, CompletableFuture<Boolean>> lock =
-        id -> {
-          ChangeStatus expected = Objects.requireNonNull(parts.get(id)).status();
-          Long abandonedVersion = plan.abandonedVersions().get(id);
-          return preparer.submitCommand(
-              id,
-              abandonedVersion == null
-                  ? ChangeCommands.encodeLock(change, expected)
-                  : ChangeCommands.encodeAbandon(change, expected, abandonedVersion));
-        };
-    List<Integer> ids = List.copyOf(parts.keySet());
-    return AdminClient.runForEach(conflictingIds, lock)
-        // Of two changes that read the same statuses, only one gets past the first partition.
-        .thenCompose(ignored -> lock.apply(ids.getFirst()))
-        .thenCompose(ignored -> AdminClient.runForEach(ids, lock));
   }
 
   /** After the commit, an export that waits for its standby would keep its sources frozen. */

@@ -75,10 +75,14 @@ final class ChangeCostTest {
     cluster.waitForResult(editor.applyPlan(plan));
 
     long roundTripCount = (world.getTimeNs() - startNs) / MS / ROUND_TRIP_MS;
+    assertThat(receivedBytes).isLessThan(25_000);
     assertThat(planRoundTripCount).isLessThanOrEqualTo(3);
     assertThat(roundTripCount).isLessThanOrEqualTo(16);
+    assertThat(cluster.waitForResult(editor.readTopology()).partitions().values())
+        .filteredOn(part -> part.status().version() == plan.version())
+        .hasSizeLessThanOrEqualTo(plan.edits().size() + cluster.listSites().size())
+        .hasSizeLessThan(plan.base().partitions().size());
     assertThat(countViews(plan.base())).isLessThan(120);
-    assertThat(receivedBytes).isLessThan(25_000);
     assertThat(plan.edits().values().stream().mapToInt(edit -> edit.views().size()).sum())
         .isLessThan(70);
     assertThat(plan.edits().values().stream().mapToInt(ChangeCostTest::countBytes).sum())

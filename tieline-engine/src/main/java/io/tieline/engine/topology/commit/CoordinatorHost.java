@@ -1,5 +1,7 @@
 package io.tieline.engine.topology.commit;
 
+import io.tieline.engine.partition.change.Verification;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -130,7 +132,7 @@ public final class CoordinatorHost {
   }
 
   private void activateIfDue(int partitionId, ChangeState change) {
-    if (!change.getStatus().equals(dueActivations.get(partitionId))) {
+    if (!change.getStatus().equals(dueActivations.get(partitionId)) && !hasMissedActivation(partitionId, change)) {
       return;
     }
     if (change.isEditSmall()) {
@@ -141,6 +143,17 @@ public final class CoordinatorHost {
     } else {
       checkTimer.scheduleBy(nextActivationNs);
     }
+  }
+
+  /** A restore or a rollback can leave an edit sealed whose site's coordinator has finished. */
+  private boolean hasMissedActivation(int partitionId, ChangeState change) {
+    SiteMap site = partitions.getMap().getHomeSite(partitionId);
+    long version = change.getStatus().version();
+    return change.getStatus().phase() == Phase.SEALED
+        && site.topologyVersion() >= version
+        && (site.topologyVersion() > version
+            || site.topologyStable()
+            || change.getVerification() != Verification.VERIFIED);
   }
 
   private void connectEarly(int partitionId, ChangeState change) {
