@@ -118,7 +118,7 @@ final class AncestorReader {
   /** The initiator may reach sites that do not reach each other. */
   private CompletableFuture<?> requireConnectedSites() {
     List<SiteMap> sites = map.getSites();
-    return new SiteProbe(partitions)
+    return new SiteProbe(partitions.withExtensions(0))
         .selectConnectedSites(sites, sites.getFirst())
         .thenAccept(connected -> {
           if (connected.size() < sites.size()) {

@@ -17,10 +17,10 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Takes the locks of a plan, each with a compare-and-set on the status that the plan has read.
  *
- * <p>Two changes that were planned from the same topology must not both commit. Each locks the first
- * partition before any other, and confirms that lock once it has locked its coordinator. A change
- * that takes the first partition after that confirmation has thus read the coordinator's id or its
- * lock, and takes that lock too.
+ * <p>Two changes that were planned from the same topology must not both commit. Each locks the
+ * first partition before any other, and confirms that lock once it has locked its coordinator. A
+ * change that takes the first partition after that confirmation has thus read the coordinator's id
+ * or its lock, and takes that lock too.
  */
 final class PlanLocker {
   private final PartitionClient partitions;

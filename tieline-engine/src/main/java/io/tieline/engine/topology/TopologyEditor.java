@@ -21,8 +21,6 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,14 +33,18 @@ import java.util.stream.Stream;
 /**
  * The initiator's side of a topology change. Use it on the loop of its {@link AdminClient}.
  *
- * <p>A plan is applied by taking its locks (see {@link PlanLocker}), staging the edits, and committing
- * in the coordinator partition. Until the commit nothing has changed, and the next change takes the
- * locks over. After it the nodes complete the change by themselves; see {@code ChangeCoordinator}.
+ * <p>A plan is applied by taking its locks (see {@link PlanLocker}), staging the edits, and
+ * committing in the coordinator partition. Until the commit nothing has changed, and the next
+ * change takes the locks over. After it the nodes complete the change by themselves; see {@code
+ * ChangeCoordinator}.
  */
 public final class TopologyEditor {
 
   /** The limit on the random delay that keeps two initiators from taking each other's locks. */
   static final long MAX_BACKOFF_NS = 1_000_000_000L;
+
+  /** A step that fails makes the caller read and plan again, which adds to a busy cluster's load. */
+  private static final int MAX_EXTENSION_COUNT = 3;
 
   private final AdminClient admin;
   private final AdminClient probingAdmin;
@@ -64,7 +66,7 @@ public final class TopologyEditor {
     this.map = map;
     probingAdmin = admin.withRetryTimeout(PartitionClient.PROBE_TIMEOUT_NS);
     partitions = new PartitionClient(admin, () -> this.map);
-    probedPartitions = partitions.withAdmin(probingAdmin);
+    probedPartitions = partitions.withAdmin(probingAdmin).withExtensions(MAX_EXTENSION_COUNT);
   }
 
   /** Lets the changes go ahead although they expire history. Returns this object. */
@@ -247,7 +249,8 @@ public final class TopologyEditor {
             Phase.LOCKED);
     PlanLocker locker = new PlanLocker(preparer, plan, change);
     CompletableFuture<?> preparation =
-        locker.lockPartitions()
+        locker
+            .lockPartitions()
             .thenCompose(ignored ->
                 ChangeSteps.waitForAll(
                     locker.confirmFirstLock(),

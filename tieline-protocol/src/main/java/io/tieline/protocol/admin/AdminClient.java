@@ -274,6 +274,10 @@ public final class AdminClient {
    * does.
    */
   public CompletableFuture<NodeInfo> findOwner(ClusterMap map, PartitionInfo group) {
+    return owners.pollDuringSearch(map.getHomeSite(group.id()), group, searchOwner(map, group));
+  }
+
+  private CompletableFuture<NodeInfo> searchOwner(ClusterMap map, PartitionInfo group) {
     return owners
         .askReplicas(map.getHomeSite(group.id()), group)
         .exceptionallyCompose(failure -> {

@@ -136,6 +136,13 @@ final class OwnerTracker {
             }
           });
     }
+    return result;
+  }
+
+  /** Returns the result of {@code search}, or a replica that becomes the owner before it ends. */
+  CompletableFuture<NodeInfo> pollDuringSearch(
+      SiteMap site, PartitionInfo group, CompletableFuture<NodeInfo> search) {
+    CompletableFuture<NodeInfo> result = search.copy();
     repeatUntilDone(result, () -> pollReplicas(site, group, "", result::complete));
     return result;
   }

@@ -4,8 +4,8 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.store.file.SegmentFiles;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.ReadBackChecker;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,6 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.engine.partition.change.ChangeSchedule;
@@ -20,6 +19,7 @@ import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.runtime.PathConditions;

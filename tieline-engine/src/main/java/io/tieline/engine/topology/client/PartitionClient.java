@@ -1,5 +1,7 @@
 package io.tieline.engine.topology.client;
 
+import io.tieline.runtime.control.ControlServer;
+import java.util.Objects;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -25,16 +27,32 @@ public final class PartitionClient {
   /** Outlasts a failover. After this long a step before the commit fails, and sites are probed. */
   public static final long PROBE_TIMEOUT_NS = 3_000_000_000L;
 
+  private static final long REPLICA_PROBE_TIMEOUT_NS = 500_000_000;
+
   private final AdminClient admin;
   private final Supplier<ClusterMap> maps;
+  private final int maxExtensionCount;
 
   public PartitionClient(AdminClient admin, Supplier<ClusterMap> maps) {
+    this(admin, maps, 0);
+  }
+
+  private PartitionClient(AdminClient admin, Supplier<ClusterMap> maps, int maxExtensionCount) {
     this.admin = admin;
     this.maps = maps;
+    this.maxExtensionCount = maxExtensionCount;
   }
 
   public PartitionClient withAdmin(AdminClient otherAdmin) {
     return new PartitionClient(otherAdmin, maps);
+  }
+
+  /**
+   * Returns a client that starts a step's retry timeout again, up to {@code count} times, if a replica
+   * of the partition still answers. It thus gives up soon on a site that is cut off, and not on a busy one.
+   */
+  public PartitionClient withExtensions(int count) {
+    return new PartitionClient(admin, maps, count);
   }
 
   public ClusterMap getMap() {
@@ -47,8 +65,7 @@ public final class PartitionClient {
 
   /** Fails with {@link IllegalArgumentException} if the partition refuses the command. */
   public CompletableFuture<Boolean> submitCommand(int partitionId, byte[] command) {
-    return admin.retryStep(
-        describeStep(partitionId), attempt -> submitCommandOnce(partitionId, command));
+    return retryStep(partitionId, maxExtensionCount, () -> submitCommandOnce(partitionId, command));
   }
 
   /** Like {@link #submitCommand} for each of the idempotent {@code commands}, in one request. */
@@ -132,9 +149,35 @@ public final class PartitionClient {
   /** Sends the partition id and {@code arguments}. {@code decoder} may throw to ask for a retry. */
   public <T> CompletableFuture<T> callOwner(
       int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
-    return admin.retryStep(
-        describeStep(partitionId),
-        attempt -> callOwnerOnce(partitionId, method, arguments, decoder));
+    return retryStep(partitionId, maxExtensionCount, () -> callOwnerOnce(partitionId, method, arguments, decoder));
+  }
+
+  private <T> CompletableFuture<T> retryStep(
+      int partitionId, int extensionCount, Supplier<CompletableFuture<T>> attempt) {
+    return admin
+        .retryStep(describeStep(partitionId), _ -> attempt.get())
+        .exceptionallyCompose(failure ->
+            (extensionCount > 0 && AdminClient.unwrapFailure(failure) instanceof AdminException
+                    ? probeReplicas(partitionId, REPLICA_PROBE_TIMEOUT_NS)
+                    : CompletableFuture.completedFuture(false))
+                .thenCompose(reachable ->
+                    reachable
+                        ? retryStep(partitionId, extensionCount - 1, attempt)
+                        : CompletableFuture.failedFuture(failure)));
+  }
+
+  /** Returns whether some replica of the partition answers within {@code timeoutNs}. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public CompletableFuture<Boolean> probeReplicas(int partitionId, long timeoutNs) {
+    ClusterMap map = maps.get();
+    PartitionInfo partition = map.findPartition(partitionId);
+    CompletableFuture<Boolean> result = admin.waitForDuration(timeoutNs).thenApply(ignored -> false);
+    for (String name : partition == null ? List.<String>of() : partition.replicas()) {
+      admin
+          .call(Objects.requireNonNull(map.findNode(name)).endpoint(), ControlServer.ROLE_METHOD, new WireWriter(0))
+          .thenAccept(result::complete);
+    }
+    return result;
   }
 
   public <T> CompletableFuture<T> callOwnerOnce(

@@ -58,25 +58,10 @@ public final class ChangeSteps {
     return admin.getLoop().getNowNs();
   }
 
-  /** Completes once some replica of each partition has answered, and otherwise never. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  CompletableFuture<?> probeReplicas(List<Integer> partitionIds) {
-    ClusterMap map = partitions.getMap();
-    return AdminClient.runForEach(
-        partitionIds,
-        id -> {
-          CompletableFuture<Boolean> answered = new CompletableFuture<>();
-          PartitionInfo partition = map.findPartition(id);
-          for (String name : partition == null ? List.<String>of() : partition.replicas()) {
-            admin
-                .call(
-                    Objects.requireNonNull(map.findNode(name)).endpoint(),
-                    ControlServer.ROLE_METHOD,
-                    new WireWriter(0))
-                .thenAccept(answered::complete);
-          }
-          return answered;
-        });
+  /** Returns whether some replica of each partition answers within {@code timeoutNs}. */
+  CompletableFuture<Boolean> probeReplicas(List<Integer> partitionIds, long timeoutNs) {
+    return AdminClient.runForEach(partitionIds, id -> partitions.probeReplicas(id, timeoutNs))
+        .thenApply(results -> !results.contains(false));
   }
 
   /** Lists when each step ended, and who answered last. */

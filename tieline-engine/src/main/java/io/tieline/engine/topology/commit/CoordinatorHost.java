@@ -1,15 +1,15 @@
 package io.tieline.engine.topology.commit;
 
-import io.tieline.engine.partition.change.Verification;
-import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.replica.ChangeState;
 import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireReader;
@@ -56,7 +56,9 @@ public final class CoordinatorHost {
   /** By partition id: the sealed change whose activation has been requested. */
   private final Map<Integer, ChangeStatus> dueActivations = new HashMap<>();
 
-  /** By partition id: the last prepared change for whose site coordinator this node has connected. */
+  /**
+   * By partition id: the last prepared change for whose site coordinator this node has connected.
+   */
   private final Map<Integer, ChangeStatus> connectedChanges = new HashMap<>();
 
   private long nextActivationNs = Long.MIN_VALUE;
@@ -132,7 +134,8 @@ public final class CoordinatorHost {
   }
 
   private void activateIfDue(int partitionId, ChangeState change) {
-    if (!change.getStatus().equals(dueActivations.get(partitionId)) && !hasMissedActivation(partitionId, change)) {
+    if (!change.getStatus().equals(dueActivations.get(partitionId))
+        && !hasMissedActivation(partitionId, change)) {
       return;
     }
     if (change.isEditSmall()) {

@@ -1,14 +1,14 @@
 package io.tieline.engine.topology.commit;
 
-import io.tieline.engine.topology.client.PartitionClient;
-import java.util.stream.Stream;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Completes one site's part of a change, on the node that owns the site's first edited partition,
@@ -84,9 +84,13 @@ final class SiteCoordinator {
    * The coordinator meets any failure again.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
-  static void connectToParticipants(PartitionClient partitions, ChangeSchedule schedule, int siteIndex) {
-    PartitionClient client = partitions.withAdmin(partitions.getAdmin().withRetryTimeout(CONNECT_TIMEOUT_NS));
-    Stream.concat(schedule.listPartitionIds(siteIndex).stream(), schedule.listFirstPartitionIds().stream())
+  static void connectToParticipants(
+      PartitionClient partitions, ChangeSchedule schedule, int siteIndex) {
+    PartitionClient client =
+        partitions.withAdmin(partitions.getAdmin().withRetryTimeout(CONNECT_TIMEOUT_NS));
+    Stream.concat(
+            schedule.listPartitionIds(siteIndex).stream(),
+            schedule.listFirstPartitionIds().stream())
         .distinct()
         .forEach(client::readStatus);
     client.getAdmin().readSite(partitions.getMap().getSites().get(siteIndex));
@@ -130,10 +134,8 @@ final class SiteCoordinator {
             return CompletableFuture.completedFuture(true);
           }
           return steps
-              .waitAtMost(
-                  PROBE_TIMEOUT_NS,
-                  CompletableFuture.anyOf(
-                      otherPublications, steps.probeReplicas(listOtherFirstIds())))
+              .probeReplicas(listOtherFirstIds(), PROBE_TIMEOUT_NS)
+              .applyToEither(otherPublications.handle((result, failure) -> true), reachable -> reachable)
               .thenCompose(reachable ->
                   reachable
                       ? waitAtBarrier(otherPublications, deadlineNs)
