@@ -58,7 +58,7 @@ final class WriteFence {
     Predicate<SiteMap> hasPublished =
         site -> site.summary().editVersions().getVersion(partitionId) == published.editVersion();
     if (map.getSites().stream().anyMatch(hasPublished.and(SiteMap::topologyStable))) {
-      return Phase.SITE_RELEASED;
+      return Phase.ACTIVATED;
     }
     return hasPublished.test(map.getHomeSite(partitionId)) ? Phase.SEALED : Phase.FROZEN;
   }

@@ -43,7 +43,9 @@ public final class TopologyEditor {
   /** The limit on the random delay that keeps two initiators from taking each other's locks. */
   static final long MAX_BACKOFF_NS = 1_000_000_000L;
 
-  /** A step that fails makes the caller read and plan again, which adds to a busy cluster's load. */
+  /**
+   * A step that fails makes the caller read and plan again, which adds to a busy cluster's load.
+   */
   private static final int MAX_EXTENSION_COUNT = 3;
 
   private final AdminClient admin;
@@ -256,9 +258,7 @@ public final class TopologyEditor {
                     locker.confirmFirstLock(),
                     AdminClient.runForEach(
                         List.copyOf(plan.edits().values()),
-                        edit ->
-                            stageEdit(preparer, change, edit)
-                                .thenCompose(staged -> checkExport(preparer, plan, change, edit))),
+                        edit -> stageEdit(preparer, plan, change, edit)),
                     new ArchiveClient(preparer.getAdmin())
                         .writeEdits(
                             plan.isEmpty() ? List.of() : plan.base().listReachableSites(),
@@ -328,20 +328,24 @@ public final class TopologyEditor {
         reply -> true);
   }
 
+  /** The last chunk, the validation and the check of the export share a round trip. */
   private static CompletableFuture<Boolean> stageEdit(
-      PartitionClient preparer, ChangeStatus change, PartitionEdit edit) {
+      PartitionClient preparer, TopologyPlan plan, ChangeStatus change, PartitionEdit edit) {
+    int id = edit.partitionId();
     return preparer
         .getAdmin()
         .computeInBackground(() -> ChangeCommands.encodeEdit(change, edit))
-        .thenCompose(commands ->
-            // The last chunk and the validation share a round trip.
-            AdminClient.runInLanes(
-                    commands.subList(0, commands.size() - 2).iterator(),
-                    1,
-                    command -> preparer.submitCommand(edit.partitionId(), command))
-                .thenCompose(ignored ->
-                    preparer.submitCommands(
-                        edit.partitionId(),
-                        commands.subList(commands.size() - 2, commands.size()))));
+        .thenCompose(commands -> {
+          int lastChunk = commands.size() - 2;
+          return AdminClient.runInLanes(
+                  commands.subList(0, lastChunk).iterator(),
+                  1,
+                  command -> preparer.submitCommand(id, command))
+              .thenCompose(ignored ->
+                  ChangeSteps.waitForAll(
+                      preparer.submitCommands(id, commands.subList(lastChunk, commands.size())),
+                      checkExport(preparer, plan, change, edit)));
+        })
+        .thenApply(ignored -> true);
   }
 }

@@ -23,11 +23,11 @@ final class FreezeDurationTest {
     grid.startChange(12);
     grid.finishChange();
 
-    assertThat(grid.phaseTimesMs).doesNotContainKey(Phase.DELEGATED);
+    assertThat(grid.phaseTimesMs).doesNotContainKeys(Phase.DELEGATED, Phase.SITE_RELEASED);
     assertThat(getTimesMs(Phase.ACTIVATED).getLast() - getTimesMs(Phase.ACTIVATED).getFirst())
         .isLessThan(3 * SYNC_LATENCY_MS);
     assertThat(getTimesMs(Phase.RELEASED).getLast() - getTimesMs(Phase.FROZEN).getFirst())
-        .isLessThan(18 * SYNC_LATENCY_MS);
+        .isLessThan(15 * SYNC_LATENCY_MS);
   }
 
   private List<Long> getTimesMs(Phase phase) {

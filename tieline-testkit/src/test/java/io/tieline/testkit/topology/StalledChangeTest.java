@@ -19,7 +19,6 @@ import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.runtime.PathConditions;
@@ -146,9 +145,8 @@ final class StalledChangeTest {
     // Site c must prepare last: it rightly discards a prepared edit that gets no heartbeats.
     cluster.getNetwork().addRule(pathsToSiteC, _ -> PathConditions.withDelay(800 * MS));
     CompletableFuture<Boolean> result = editor.applyPlan(plan);
-    for (PartitionInfo partition : plan.base().map().getSites().get(2).partitions()) {
-      fixture.waitForPhase(plan, partition.id(), Phase.LOCKED);
-    }
+    int firstIdOfSiteC = plan.base().map().getSites().get(2).partitions().getFirst().id();
+    fixture.waitForPhase(plan, firstIdOfSiteC, Phase.LOCKED);
     cluster.getNetwork().block(pathsToSiteC);
     fixture.waitForPhase(
         plan, cluster.locatePartition(ActorAddress.parse("transformer/T4")), Phase.PREPARED);

@@ -40,7 +40,10 @@ public record ChangeStatus(
     SEALED,
     /** The edit is applied. Imported sources still refuse events. */
     ACTIVATED,
-    /** The whole site has activated, so the sources that moved within it accept events. */
+    /**
+     * The whole site has activated, so the sources that moved within it accept events. A site
+     * without any omits this phase.
+     */
     SITE_RELEASED,
     /** Every site has activated, so the sources from other sites accept events too. */
     RELEASED,

@@ -1,7 +1,5 @@
 package io.tieline.engine.topology.client;
 
-import io.tieline.runtime.control.ControlServer;
-import java.util.Objects;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -10,9 +8,11 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,8 +48,9 @@ public final class PartitionClient {
   }
 
   /**
-   * Returns a client that starts a step's retry timeout again, up to {@code count} times, if a replica
-   * of the partition still answers. It thus gives up soon on a site that is cut off, and not on a busy one.
+   * Returns a client that starts a step's retry timeout again, up to {@code count} times, if a
+   * replica of the partition still answers. It thus gives up soon on a site that is cut off, and
+   * not on a busy one.
    */
   public PartitionClient withExtensions(int count) {
     return new PartitionClient(admin, maps, count);
@@ -149,7 +150,10 @@ public final class PartitionClient {
   /** Sends the partition id and {@code arguments}. {@code decoder} may throw to ask for a retry. */
   public <T> CompletableFuture<T> callOwner(
       int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
-    return retryStep(partitionId, maxExtensionCount, () -> callOwnerOnce(partitionId, method, arguments, decoder));
+    return retryStep(
+        partitionId,
+        maxExtensionCount,
+        () -> callOwnerOnce(partitionId, method, arguments, decoder));
   }
 
   private <T> CompletableFuture<T> retryStep(
@@ -171,10 +175,14 @@ public final class PartitionClient {
   public CompletableFuture<Boolean> probeReplicas(int partitionId, long timeoutNs) {
     ClusterMap map = maps.get();
     PartitionInfo partition = map.findPartition(partitionId);
-    CompletableFuture<Boolean> result = admin.waitForDuration(timeoutNs).thenApply(ignored -> false);
+    CompletableFuture<Boolean> result =
+        admin.waitForDuration(timeoutNs).thenApply(ignored -> false);
     for (String name : partition == null ? List.<String>of() : partition.replicas()) {
       admin
-          .call(Objects.requireNonNull(map.findNode(name)).endpoint(), ControlServer.ROLE_METHOD, new WireWriter(0))
+          .call(
+              Objects.requireNonNull(map.findNode(name)).endpoint(),
+              ControlServer.ROLE_METHOD,
+              new WireWriter(0))
           .thenAccept(result::complete);
     }
     return result;

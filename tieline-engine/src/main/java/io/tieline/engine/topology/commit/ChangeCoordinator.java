@@ -44,14 +44,11 @@ final class ChangeCoordinator {
         .thenCompose(ignored ->
             ChangeSteps.waitForAll(
                 steps.enterPhase(ids, Phase.FROZEN), steps.transferStates(transfers)))
+        .thenCompose(ignored -> delegateSites())
         .thenCompose(ignored ->
             ChangeSteps.waitForAll(
-                delegateSites(),
-                steps.waitForPhase(schedule.listFirstPartitionIds(), Phase.SITE_RELEASED)))
-        .thenCompose(ignored ->
-            ChangeSteps.waitForAll(
-                steps.enterPhase(ids.subList(0, 1), Phase.RELEASED),
-                steps.enterPhase(ids.subList(1, ids.size()), Phase.FINISHED),
+                steps.skipToPhase(ids.subList(0, 1), Phase.RELEASED),
+                steps.skipToPhase(ids.subList(1, ids.size()), Phase.FINISHED),
                 AdminClient.runForEach(
                     siteIndexes, index -> steps.updateSite("stable", index, this::markStable))))
         .thenCompose(ignored -> steps.enterPhase(ids.subList(0, 1), Phase.FINISHED));
@@ -68,6 +65,7 @@ final class ChangeCoordinator {
             .toList();
     return ChangeSteps.waitForAll(
         steps.enterPhase(loggingIds, Phase.DELEGATED),
+        steps.waitForPhase(loggingIds, Phase.SITE_RELEASED),
         steps.waitForSites(
             schedule, schedule.listFirstPartitionIds(), SiteCoordinator.Milestone.ACTIVATED));
   }

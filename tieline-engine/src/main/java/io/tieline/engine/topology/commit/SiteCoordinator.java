@@ -4,7 +4,6 @@ import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.topology.client.PartitionClient;
-import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
  *   <li>The partitions are sealed, and the catalog gets the new topology version.
  *   <li>When every site has got that far, or one is unreachable, the owners activate their edits. A
  *       view that spans sites is stale from the first activation to the last.
- *   <li>When all have activated, they release the actors that have moved within the site.
+ *   <li>If actors have moved within the site, they are released when all have activated.
  * </ol>
  *
  * <p>It releases the actors from other sites as soon as those report their activation, which is one
@@ -69,14 +68,21 @@ final class SiteCoordinator {
         publication.thenCompose(site ->
             waitAtBarrier(otherPublications, steps.getNowNs() + BARRIER_TIMEOUT_NS)
                 .thenCompose(ignored -> steps.activateEdits(ids, site)));
-    CompletableFuture<?> followerRelease =
-        activation.thenCompose(
-            ignored -> steps.enterPhase(ids.subList(1, ids.size()), Phase.SITE_RELEASED));
-    // The first partition is last, because its owner repeats the steps until then.
-    completion =
-        followerRelease.thenCompose(
-            ignored -> steps.enterPhase(ids.subList(0, 1), Phase.SITE_RELEASED));
-    arrivalRelease = releaseArrivals(followerRelease);
+    if (schedule.listLocalTransfers(siteIndex).isEmpty()) {
+      // The first partition's release tells its next owner that the site needs no coordinator.
+      arrivalRelease =
+          releaseArrivals(
+              Stream.concat(Stream.of(ids.getFirst()), streamDestinationIds()), activation);
+      completion = arrivalRelease;
+    } else {
+      // The first partition is last, because its owner repeats the steps until then.
+      completion =
+          activation
+              .thenCompose(
+                  ignored -> steps.enterPhase(ids.subList(1, ids.size()), Phase.SITE_RELEASED))
+              .thenCompose(ignored -> steps.enterPhase(ids.subList(0, 1), Phase.SITE_RELEASED));
+      arrivalRelease = releaseArrivals(streamDestinationIds(), completion);
+    }
   }
 
   /**
@@ -135,7 +141,8 @@ final class SiteCoordinator {
           }
           return steps
               .probeReplicas(listOtherFirstIds(), PROBE_TIMEOUT_NS)
-              .applyToEither(otherPublications.handle((result, failure) -> true), reachable -> reachable)
+              .applyToEither(
+                  otherPublications.handle((result, failure) -> true), reachable -> reachable)
               .thenCompose(reachable ->
                   reachable
                       ? waitAtBarrier(otherPublications, deadlineNs)
@@ -151,25 +158,20 @@ final class SiteCoordinator {
     return schedule.listFirstPartitionIds().stream().filter(id -> !ids.contains(id)).toList();
   }
 
-  private CompletableFuture<?> releaseArrivals(CompletableFuture<?> followerRelease) {
-    List<Integer> destinationIds =
-        schedule.transfers().stream()
-            .filter(Transfer::crossesSites)
-            .map(Transfer::destinationId)
-            .filter(ids::contains)
-            .distinct()
-            .toList();
-    if (destinationIds.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    CompletableFuture<?> otherActivations = waitForOtherSites(Milestone.ACTIVATED);
-    return AdminClient.runForEach(
-        destinationIds,
-        id ->
-            ChangeSteps.waitForAll(
-                    id.equals(ids.getFirst()) ? followerRelease : activation, otherActivations)
-                .thenCompose(ignored -> steps.skipToPhase(List.of(id), Phase.RELEASED))
-                .thenApply(ignored -> true));
+  private Stream<Integer> streamDestinationIds() {
+    return schedule.transfers().stream()
+        .filter(Transfer::crossesSites)
+        .map(Transfer::destinationId)
+        .filter(ids::contains);
+  }
+
+  private CompletableFuture<?> releaseArrivals(
+      Stream<Integer> partitionIds, CompletableFuture<?> lastLocalStep) {
+    List<Integer> releasedIds = partitionIds.distinct().toList();
+    return releasedIds.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : ChangeSteps.waitForAll(lastLocalStep, waitForOtherSites(Milestone.ACTIVATED))
+            .thenCompose(ignored -> steps.skipToPhase(releasedIds, Phase.RELEASED));
   }
 
   private SiteMap publishVersion(SiteMap site) {

@@ -175,6 +175,10 @@ public final class StateExporter {
   public CompletableFuture<WireWriter> checkExport(
       int partitionId, PartitionState state, WireReader input) {
     ChangeStatus change = ChangeStatus.read(input);
+    if (state.getChange().getStatus().equals(change.withPhase(Phase.LOCKED))) {
+      throw new IllegalArgumentException(
+          "partition " + partitionId + " has yet to validate its edit");
+    }
     if (standbyLags.getMaxLagMs(partitionId) <= MAX_REGULAR_LAG_MS || !isExporting(state, change)) {
       return CompletableFuture.completedFuture(new WireWriter(0));
     }

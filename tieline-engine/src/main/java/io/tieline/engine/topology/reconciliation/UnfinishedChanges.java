@@ -83,7 +83,7 @@ public final class UnfinishedChanges {
               && (!hasReached(id, change, Phase.FROZEN) || partition.lacksRemoteImports()))
           || (sealed && partition.lacksTransfers())
           || (hasReached(siteIds.getFirst(), change, Phase.SITE_RELEASED)
-              && !hasReached(id, change, Phase.SITE_RELEASED))) {
+              && !hasReached(id, change, Phase.ACTIVATED))) {
         return true;
       }
     }
