@@ -142,7 +142,7 @@ final class Reconciliation {
         .thenCompose(this::createPlanner)
         .thenCompose(planner -> {
           boolean conflicting =
-              missedEdits.values().stream().anyMatch(MissedEdits::hasConflict)
+              MissedEdits.preventReplay(missedEdits.values())
                   || (!maskingPartitionIds.isEmpty() && !planner.findConflict().isEmpty());
           return reportMissingEdits(!conflicting && planner.findConflict().isEmpty())
               .thenCompose(ignored -> conflicting ? planMerge() : planReplay(planner));

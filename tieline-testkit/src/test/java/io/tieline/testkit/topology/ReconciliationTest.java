@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.operation.PartitionCreator;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeStatus;
@@ -14,6 +16,7 @@ import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.planning.TopologyPlan;
+import io.tieline.grid.topology.GridGraph;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -508,6 +511,38 @@ final class ReconciliationTest {
     assertThat(topology.applyDraftFrom("c").diff().isPreliminary()).isTrue();
     topology.applyDraftFrom("c");
     fixture.waitUntilFresh(15_000);
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).contains(locateTransformer(0));
+  }
+
+  /** T0 changes its substation twice, and only the second change is archived. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aLostRelinkingAfterAnEvictedOneCountsNoTransformerTwice(int firstSubstation) {
+    topology.checksUpdates = false;
+    topology.draft.substations[0] = firstSubstation;
+    topology.applyDraft();
+    fixture.world.runFor(1_000 * MS);
+    GridDraft.SITES.forEach(this::evictArchive);
+    topology.draft.substations[0] = 1 + firstSubstation % 2;
+    topology.applyDraft();
+    fixture.world.runFor(1_000 * MS);
+    fixture.destroySite("a");
+
+    takeOverSite();
+    fixture.world.runFor(15_000 * MS);
+
+    Graph graph =
+        cluster.waitForResult(topology.createEditor("c").readTopology()).toCompleteGraph();
+    Map<ActorAddress, Long> masks =
+        GridDraft.computeMasks(
+            GridGraph.build(GridGraph.extractTopology(graph), GridDraft.SITES, Map.of()));
+    for (ViewDefinition view : graph.views()) {
+      String address = view.address().toString();
+      assertThat(topology.getFreshness("c", address).reason()).as(address).isNull();
+      assertThat(topology.getSnapshot("c", address).getField("meter_count"))
+          .as(address)
+          .isEqualTo(Long.bitCount(masks.getOrDefault(view.address(), 0L)));
+    }
     assertThat(fixture.getStatus().listPartitionsWithLoss()).contains(locateTransformer(0));
   }
 

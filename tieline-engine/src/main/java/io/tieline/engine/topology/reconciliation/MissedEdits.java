@@ -115,9 +115,16 @@ public final class MissedEdits {
     return concurrentEdits;
   }
 
-  /** Returns whether a replay would undo a part of {@link #listConcurrentEdits}. */
-  public boolean hasConflict() {
-    return conflicting;
+  /**
+   * Returns whether a replay would undo a part of {@link #listConcurrentEdits}, or apply changes of
+   * links without all that preceded them. An input could then keep a former parent beside its new
+   * one.
+   */
+  public static boolean preventReplay(Collection<MissedEdits> partitions) {
+    return partitions.stream().anyMatch(missed -> missed.conflicting)
+        || (!partitions.stream().allMatch(MissedEdits::isComplete)
+            && mergeEdits(partitions).stream()
+                .anyMatch(edit -> edit.inPlace() && !edit.keepsLinks()));
   }
 
   /** Returns whether every edit that the partition lacks was found. */
