@@ -204,15 +204,7 @@ final class IngestSession implements ConnectionListener {
         startReply(IngestMessage.STOPPED, partitionId).writeString(stopMessage);
       }
     } else {
-      EditVersions versions = target.getEditVersions();
-      if (!versions.equals(announcedVersions.put(partitionId, versions))) {
-        versions.write(startReply(IngestMessage.EDIT_VERSIONS, partitionId));
-      }
-      Departures departures = target.findDepartures();
-      if (departures != null
-          && !departures.equals(announcedDepartures.put(partitionId, departures))) {
-        departures.write(startReply(IngestMessage.DEPARTURES, partitionId));
-      }
+      announceEdits(partitionId, target);
       List<Integer> destinationIds = feed.isEmpty() ? null : target.findFeedMove(feed);
       if (destinationIds != null) {
         startReply(IngestMessage.FEED_MOVES, partitionId)
@@ -224,6 +216,18 @@ final class IngestSession implements ConnectionListener {
           .writeByte(
               (feed.isEmpty() ? FeedPresence.ABSENT : target.recordFeedQuery(feed)).ordinal())
           .writeLong(target.createFeedToken(feed));
+    }
+  }
+
+  private void announceEdits(int partitionId, IngestTarget target) {
+    EditVersions versions = target.getEditVersions();
+    if (!versions.equals(announcedVersions.put(partitionId, versions))) {
+      versions.write(startReply(IngestMessage.EDIT_VERSIONS, partitionId));
+    }
+    Departures departures = target.findDepartures();
+    if (departures != null
+        && !departures.equals(announcedDepartures.put(partitionId, departures))) {
+      departures.write(startReply(IngestMessage.DEPARTURES, partitionId));
     }
   }
 
@@ -369,6 +373,9 @@ final class IngestSession implements ConnectionListener {
         }
         if (confirms || hasQuery) {
           answerQuery(partitionId, target, feed);
+        } else if (hasRetryableResult(results, eventCount)) {
+          // The client relates the refusal of a moving source to its edit.
+          announceEdits(partitionId, target);
         }
       }
       target = null;

@@ -55,14 +55,14 @@ final class GridQueries {
             "outages",
             outageFilter,
             null,
-            transformer -> transformer.get(GridViewType.DARK_METER_COUNT),
+            TransformerType::countPossiblyDarkMeters,
             GridQueries::computeOutageStartMs,
             OUTAGE_COLUMNS),
         new Query(
             "grouped_outages",
             outageFilter,
             null,
-            transformer -> transformer.get(GridViewType.DARK_METER_COUNT),
+            TransformerType::countPossiblyDarkMeters,
             GridQueries::computeOutageStartMs,
             OUTAGE_COLUMNS,
             (type, area) ->

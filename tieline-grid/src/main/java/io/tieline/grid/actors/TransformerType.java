@@ -124,7 +124,7 @@ final class TransformerType extends GridViewType {
   /** A lost feed ends no detected outage. */
   private void deriveOutageTimes(MutableRow row, long unixMs) {
     long darkCount = row.get(DARK_METER_COUNT);
-    long maxDarkCount = darkCount + row.get(POSSIBLY_DARK_METER_COUNT);
+    long maxDarkCount = countPossiblyDarkMeters(row);
     boolean wasTotal = row.get(OUTAGE_DETECTION_UNIX_MS) != 0;
     if (wasTotal != ((wasTotal ? maxDarkCount : darkCount) == row.get(METER_COUNT))) {
       row.set(OUTAGE_DETECTION_UNIX_MS, wasTotal ? 0 : unixMs);
@@ -140,6 +140,14 @@ final class TransformerType extends GridViewType {
     return row.get(CONFIRMED_DARK_METER_COUNT) > 0
         || exceedsDegradedShare(darkCount, row)
         || darkCount == row.get(METER_COUNT);
+  }
+
+  /**
+   * Includes the dark meters. It stays the same when a feed is lost or returns, so an outage that
+   * is ranked by it passes no cursor.
+   */
+  static long countPossiblyDarkMeters(Row transformer) {
+    return transformer.get(DARK_METER_COUNT) + transformer.get(POSSIBLY_DARK_METER_COUNT);
   }
 
   static boolean isTotalOutage(Row transformer) {

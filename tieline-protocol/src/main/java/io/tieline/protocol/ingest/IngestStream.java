@@ -176,9 +176,15 @@ public final class IngestStream {
           source >= 0
               ? sources.getId(source)
               : new String(events.getIdBytes(), idOffset, idLength, StandardCharsets.UTF_8);
-      return ActorAddress.isValidId(id)
-          ? locator.offerEvent(id, rows, offset, tag)
-          : Admission.INVALID_ID;
+      Admission admission =
+          ActorAddress.isValidId(id)
+              ? locator.offerEvent(id, rows, offset, tag)
+              : Admission.INVALID_ID;
+      // An earlier request has had the refusal, and this one must not wait any longer than that.
+      if (admission == Admission.ACCEPTED && verifier.getOutdatedRoutes().hasDeparture(source)) {
+        locator.reportDelay(tag);
+      }
+      return admission;
     }
     Lane lane = getLane((int) (route >>> 32));
     if (lane.queue.hasSpace(backfill)) {
@@ -278,7 +284,7 @@ public final class IngestStream {
       verifier.onImport(queue, token);
     }
     locator.restartOutdatedLookups();
-    if (locator.findOldestNs(siteIndex) <= barrierNs) {
+    if (locator.holdsBack(queue, token, barrierNs)) {
       return true;
     }
     if (refusedCount > 0 && lanes.stream().anyMatch(lane -> lane.resendMovedEvents(barrierNs))) {
@@ -288,7 +294,7 @@ public final class IngestStream {
       return false;
     }
     for (Lane lane : lanes) {
-      if (lane.queue != queue && lane.hasOutdatedRoute(siteIndex, barrierNs)) {
+      if (lane.queue != queue && lane.hasOutdatedRoute(queue, token, barrierNs)) {
         lane.queue.holdsBackOtherSite |=
             PartitionInfo.getSiteIndex(lane.queue.partitionId) != siteIndex;
         return true;

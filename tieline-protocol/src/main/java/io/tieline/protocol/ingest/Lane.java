@@ -180,16 +180,16 @@ final class Lane {
     return refusedEvents != null && refusedEvents.resendIfMoved(barrierNs);
   }
 
-  /** Returns whether an event from up to {@code barrierNs} may have its source in the site. */
-  boolean hasOutdatedRoute(int siteIndex, long barrierNs) {
+  /** Returns whether an event from up to {@code barrierNs} may have its source in {@code other}. */
+  boolean hasOutdatedRoute(PartitionQueue other, long token, long barrierNs) {
     OutdatedRoutes routes = stream.verifier.getOutdatedRoutes();
     if (builder != null
         && feedNs <= barrierNs
-        && routes.mayHaveMovedTo(siteIndex, builder.getSources(), builder.getCount())) {
+        && routes.mayHaveMovedTo(other, token, builder.getSources(), builder.getCount())) {
       return true;
     }
     for (Batch batch : batches.values()) {
-      if (batch.feedNs() <= barrierNs && routes.mayHaveMovedTo(siteIndex, batch)) {
+      if (batch.feedNs() <= barrierNs && routes.mayHaveMovedTo(other, token, batch)) {
         return true;
       }
     }
@@ -225,6 +225,12 @@ final class Lane {
         if (result == EventResult.OVERLOADED && hasCurrentRoute(batch.sources()[index])) {
           delayEvent(batch, index, row, eventFeedNs);
         } else {
+          if (result == EventResult.DEPARTED || (result == EventResult.MOVED && stride != 0)) {
+            stream
+                .verifier
+                .getOutdatedRoutes()
+                .recordDeparture(batch.sources()[index], queue, (int) decoded.getHandles()[index]);
+          }
           stream.locator.relocateEvent(
               batch.sources()[index],
               queue,

@@ -1,17 +1,25 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.cluster.PartitionInfo;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * The sources that a topology change may have moved, or that a replica has located, and whose route
  * no owner has confirmed since. Such a source may be in any partition, even if a replica has just
  * named one, so its events hold back their feed everywhere: until its partition applies one, a
- * complete search finds no other partition, or a site's owners deny having it.
+ * complete search finds no other partition, or a site's owners deny having it. The partition that a
+ * source has left is exempt, since it has most of the gateway's other sources.
  */
 final class OutdatedRoutes {
   static final int CACHED_SITE_COUNT = 8;
+
+  private static final int MAX_DEPARTURE_COUNT = 65_536;
+
+  /** By source: the edit that has frozen it or taken it out of its former partition. */
+  private final Map<Integer, Departures> departures = new HashMap<>();
 
   private final BitSet sources = new BitSet();
 
@@ -92,6 +100,27 @@ final class OutdatedRoutes {
     absentSourcesBySite.values().forEach(absentSources -> absentSources.clear(source));
   }
 
+  /** Call this when {@code queue} has refused an event of {@code source} with {@code handle}. */
+  void recordDeparture(int source, PartitionQueue queue, int handle) {
+    Departures edit = queue.edits.findDeparture(handle);
+    if (edit != null) {
+      if (departures.size() >= MAX_DEPARTURE_COUNT) {
+        departures.clear();
+      }
+      departures.put(source, edit);
+    }
+  }
+
+  boolean hasDeparture(int source) {
+    return !departures.isEmpty() && departures.containsKey(source);
+  }
+
+  /** Returns whether a confirmation of {@code token} to {@code queue} cannot cover the source. */
+  boolean hasLeft(int source, PartitionQueue queue, long token) {
+    Departures edit = departures.get(source);
+    return edit != null && queue.edits.excludesReturn(edit, token);
+  }
+
   void onAbsent(int source, int siteIndex) {
     getAbsentSources(siteIndex).set(source);
   }
@@ -107,24 +136,41 @@ final class OutdatedRoutes {
     }
   }
 
-  /** Returns whether a source of {@code batch} may be in the site. A negative result is cached. */
-  boolean mayHaveMovedTo(int siteIndex, Batch batch) {
-    boolean cacheable = siteIndex < CACHED_SITE_COUNT;
-    if (cacheable && batch.checkedEpochs()[siteIndex] == epoch) {
-      return false;
+  /**
+   * Returns whether a source of {@code batch} may be in the partition of {@code queue}. A result
+   * that holds for the whole site is cached.
+   */
+  boolean mayHaveMovedTo(PartitionQueue queue, long token, Batch batch) {
+    int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
+    if (siteIndex < CACHED_SITE_COUNT) {
+      if (batch.checkedEpochs()[siteIndex] == epoch) {
+        return false;
+      }
+      if (!anyMayBeInSite(siteIndex, batch.sources(), batch.getCount(), source -> true)) {
+        batch.checkedEpochs()[siteIndex] = epoch;
+        return false;
+      }
     }
-    boolean mayHaveMoved = mayHaveMovedTo(siteIndex, batch.sources(), batch.getCount());
-    if (cacheable && !mayHaveMoved) {
-      batch.checkedEpochs()[siteIndex] = epoch;
-    }
-    return mayHaveMoved;
+    return mayHaveMovedTo(queue, token, batch.sources(), batch.getCount());
   }
 
-  boolean mayHaveMovedTo(int siteIndex, int[] eventSources, int eventCount) {
+  boolean mayHaveMovedTo(PartitionQueue queue, long token, int[] eventSources, int eventCount) {
+    return anyMayBeInSite(
+        PartitionInfo.getSiteIndex(queue.partitionId),
+        eventSources,
+        eventCount,
+        source -> !hasLeft(source, queue, token));
+  }
+
+  private boolean anyMayBeInSite(
+      int siteIndex, int[] eventSources, int eventCount, IntPredicate filter) {
     BitSet absentSources = getAbsentSources(siteIndex);
     for (int index = 0; index < eventCount; index++) {
       int source = eventSources[index];
-      if (source != Batch.REDIRECTED && sources.get(source) && !absentSources.get(source)) {
+      if (source != Batch.REDIRECTED
+          && sources.get(source)
+          && !absentSources.get(source)
+          && filter.test(source)) {
         return true;
       }
     }

@@ -58,6 +58,21 @@ final class PartitionEdits {
         : Long.MAX_VALUE;
   }
 
+  /** Returns the latest known edit that takes the source with {@code handle} away, or null. */
+  @Nullable Departures findDeparture(int handle) {
+    Departures result = null;
+    for (Departures edit : edits) {
+      result = edit.containsHandle(handle) ? edit : result;
+    }
+    return result;
+  }
+
+  /** Returns whether no source of {@code edit} can have been back when {@code token} was issued. */
+  boolean excludesReturn(Departures edit, long token) {
+    return findEditVersion(token) <= edit.editVersion
+        && edits.stream().anyMatch(known -> known == edit);
+  }
+
   /**
    * Returns the known edits after {@code baseVersion} that have departures; null unless they
    * include every edit up to {@code requiredVersion}.

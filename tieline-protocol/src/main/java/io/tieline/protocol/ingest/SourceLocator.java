@@ -1,5 +1,7 @@
 package io.tieline.protocol.ingest;
 
+import static io.tieline.protocol.ingest.Lookup.NO_ATTEMPT;
+
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.Timer;
@@ -15,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,6 @@ final class SourceLocator {
   static final int ANY_SITE = Integer.MAX_VALUE;
 
   private static final long ALL_SITES = -1;
-  private static final int NO_ATTEMPT = -1;
 
   private static final int MAX_IDS_PER_CALL = 4096;
   private static final int MAX_UNANSWERED_IDS = 65_536;
@@ -49,44 +49,6 @@ final class SourceLocator {
 
   /** An unreachable id without events is looked up for this long after its last refusal. */
   private static final long REFUSAL_RETENTION_NS = 10_000_000_000L;
-
-  /** One id and the events that wait for it. */
-  private static final class Lookup {
-    final String id;
-    long[] rows = new long[0];
-    int eventCount;
-    long oldestNs = Long.MAX_VALUE;
-
-    /** A bit for each of the first 64 sites that has answered that it lacks the id. */
-    long absentSites;
-
-    /** Whether an attempt has ended without reaching a site that has the id. */
-    boolean unreachable;
-
-    /** The partition that has answered {@link EventResult#DEPARTED}, or -1. */
-    int formerPartitionId = -1;
-
-    /** Where the source was frozen at the last attempt, so that the next needs no search; or -1. */
-    long frozenLocation = -1;
-
-    /** The epoch of the attempt whose result is awaited, or {@link #NO_ATTEMPT}. */
-    int attemptEpoch = NO_ATTEMPT;
-
-    /** Whether the {@link SourceForwarder} has ended it. Queues and calls may still list it. */
-    boolean forwarded;
-
-    @Nullable LongPredicate obsoleteTags;
-    long retryNs;
-
-    /** Until when the look-up continues without events. */
-    long retentionEndNs = Long.MIN_VALUE;
-
-    WaitingTimes.@Nullable Group timeGroup;
-
-    Lookup(String id) {
-      this.id = id;
-    }
-  }
 
   private final IngestStream stream;
   private final IngestRouter router;
@@ -265,6 +227,27 @@ final class SourceLocator {
 
   private boolean hasSpaceForUnreachableEvents() {
     return unreachableCount < router.getFreeCount() / 2 && router.hasSpaceForBlockedEvents();
+  }
+
+  /** Returns whether an event from up to {@code barrierNs} may have its source in the partition. */
+  boolean holdsBack(PartitionQueue queue, long token, long barrierNs) {
+    int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
+    if (findOldestNs(siteIndex) > barrierNs) {
+      return false;
+    }
+    OutdatedRoutes routes = stream.verifier.getOutdatedRoutes();
+    return lookups.size() > MAX_IDS_PER_CALL
+        || lookups.values().stream()
+            .anyMatch(lookup ->
+                lookup.eventCount > 0
+                    && lookup.oldestNs <= barrierNs
+                    && (lookup.absentSites & getSiteBit(siteIndex)) == 0
+                    && !routes.hasLeft(findSource(lookup), queue, token));
+  }
+
+  private int findSource(Lookup lookup) {
+    byte[] id = lookup.id.getBytes(StandardCharsets.UTF_8);
+    return stream.sources.findSource(id, 0, id.length);
   }
 
   /** Returns when the oldest event was accepted whose source may be in the site. */
@@ -499,9 +482,7 @@ final class SourceLocator {
     if (location < 0) {
       EventResult result =
           location == Directory.UNKNOWN ? EventResult.UNKNOWN_SOURCE : EventResult.OVERLOADED;
-      byte[] idBytes = lookup.id.getBytes(StandardCharsets.UTF_8);
-      stream.releaseDeferredEvents(
-          stream.sources.findSource(idBytes, 0, idBytes.length), lookup.oldestNs, lookup.oldestNs);
+      stream.releaseDeferredEvents(findSource(lookup), lookup.oldestNs, lookup.oldestNs);
       for (int index = 0; index < lookup.eventCount && !stream.isClosed(); index++) {
         stream.reportResult(lookup.rows[index * rowLength + EventBuffer.TAG], result);
       }
@@ -609,8 +590,7 @@ final class SourceLocator {
     }
 
     private boolean hasHistory(Lookup lookup) {
-      byte[] id = lookup.id.getBytes(StandardCharsets.UTF_8);
-      return lookup.unreachable || stream.sources.findSource(id, 0, id.length) >= 0;
+      return lookup.unreachable || findSource(lookup) >= 0;
     }
 
     void abandonLookups() {

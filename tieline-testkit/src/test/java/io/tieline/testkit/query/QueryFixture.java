@@ -59,6 +59,7 @@ final class QueryFixture {
 
   final Map<String, Integer> reportIntervalsS = new HashMap<>();
   boolean usesFeeds = true;
+  int gatewayMeterCount = 10;
   final BitSet removedMeters = new BitSet();
   final BitSet stoppedGateways = new BitSet();
   final BitSet backfillingGateways = new BitSet();
@@ -128,8 +129,8 @@ final class QueryFixture {
   }
 
   QueryFixture startGateways() {
-    for (int gateway = 0; gateway < sites.length; gateway++) {
-      SimulatedClient client = cluster.addClient(sites[gateway]);
+    for (int gateway = 0; gateway < METER_COUNT / gatewayMeterCount; gateway++) {
+      SimulatedClient client = cluster.addClient(sites[gateway * gatewayMeterCount / 10]);
       cluster.waitUntil("the map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
       sendReadings(client, gateway, 1);
     }
@@ -139,7 +140,9 @@ final class QueryFixture {
 
   private void sendReadings(SimulatedClient client, int gateway, long sequence) {
     EventBuffer events = new EventBuffer(3);
-    for (int meter = 10 * gateway; meter < 10 * gateway + 10; meter++) {
+    for (int meter = gatewayMeterCount * gateway;
+        meter < gatewayMeterCount * (gateway + 1);
+        meter++) {
       boolean deenergized = deenergizedMeters.get(meter);
       long[] fields = {
         deenergized ? 0 : powersW[meter],

@@ -1,5 +1,6 @@
 package io.tieline.testkit.query;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -135,6 +136,55 @@ class QueryTest {
     }
     assertThat(change).isCompleted();
     assertThat(unflaggedCount).isPositive();
+  }
+
+  @Test
+  void anOutageWhoseFeedReturnsBetweenTwoPagesIsListed() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    fixture.deenergizedMeters.set(10, 15);
+    fixture.deenergizedMeters.set(30, 33);
+    fixture.silentMeters.set(33, 40);
+    fixture.runForMs(8_000);
+    fixture.stoppedGateways.set(3);
+    fixture.runForMs(2_000);
+    Match first = fixture.runQuery("outages", "", "", Rank.START, 1).listMatches().getFirst();
+    fixture.stoppedGateways.clear();
+    fixture.runForMs(2_000);
+
+    QueryPage others = fixture.runQuery("outages", "", "", first.rank(), 100);
+
+    assertThat(first.rank().id()).isEqualTo("T3");
+    assertThat(listIds(others)).containsExactly("T1");
+  }
+
+  /**
+   * The gateway posts requests, and has the dark T3 and the live T4, whose destination activates
+   * late.
+   */
+  @Test
+  void aMoveOfAGatewaysOtherTransformerLeavesItsDarkMetersDark() {
+    QueryFixture fixture = QueryFixture.createWithLargePartitions();
+    fixture.gatewayMeterCount = 30;
+    fixture.startGateways();
+    fixture.silentMeters.set(30, 40);
+    fixture.runForMs(8_000);
+    fixture.sites[4] = "b";
+    long activationMs = fixture.getWallClockMs() + 2_500;
+    fixture
+        .cluster
+        .getWorld()
+        .setFrameFilter((_, to, _, frame) ->
+            to.getPeer().site().equals("b") && fixture.getWallClockMs() < activationMs
+                ? new String(frame, ISO_8859_1)
+                    .replace("topology.activate", "topology.withhold")
+                    .getBytes(ISO_8859_1)
+                : frame);
+    CompletableFuture<?> change = fixture.startTopologyChange();
+
+    for (; fixture.getWallClockMs() < activationMs + 1_500; fixture.runForMs(50)) {
+      assertThat(describeOutages(fixture)).containsExactly("T3[10, 0, 0]");
+    }
+    assertThat(change).isCompleted();
   }
 
   @Test

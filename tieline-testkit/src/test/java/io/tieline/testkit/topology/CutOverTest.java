@@ -4,6 +4,7 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.testkit.runtime.PathConditions;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,24 @@ final class CutOverTest {
     assertThat(grid.staleReadCounts.keySet())
         .as("%s", grid)
         .noneMatch(key -> key.startsWith("region"));
+  }
+
+  @Test
+  void readingsThatLookForTheirNewOwnerHoldBackNoOtherTransformerOfTheirFormerPartition() {
+    MovingGrid grid = new MovingGrid(1, 500);
+    grid.cluster
+        .getNetwork()
+        .addRule(
+            (from, to) ->
+                grid.gatewayNames.contains(from.getHost())
+                    && !from.getPeer().site().equals(to.getPeer().site()),
+            _ -> PathConditions.withDelay(400 * MS));
+    grid.startChange(MOVE_COUNT);
+    grid.finishChange();
+    grid.readFor(1_000);
+
+    assertThat(grid.maxAgesMs.get("moved transformer")).as("%s", grid).isGreaterThan(1_000);
+    assertThat(grid.maxFeedAgesMs.get("transformer")).as("%s", grid).isLessThan(400);
   }
 
   /** The last row of such a transformer at its origin is no row of the new topology. */

@@ -67,14 +67,18 @@ final class MovingGrid {
   /** By view class and reason. A class is a type, or {@code moved} and a type. */
   final Map<String, Integer> staleReadCounts = new TreeMap<>();
 
-  /** By view class: the highest age of a read. */
+  /** By view class: the highest age of a read, and the highest feed age. */
   final Map<String, Long> maxAgesMs = new TreeMap<>();
+
+  final Map<String, Long> maxFeedAgesMs = new TreeMap<>();
 
   /** By phase of the last change: when the first and the last partition entered it. */
   final Map<Phase, List<Long>> phaseTimesMs = new TreeMap<>();
 
   /** The longest time for which a reader got no new version of a region. */
   long maxRegionUpdateGapMs;
+
+  final List<String> gatewayNames = new ArrayList<>();
 
   private final Random random;
   private final List<Transformer> transformers;
@@ -100,6 +104,11 @@ final class MovingGrid {
   }
 
   MovingGrid(long seed) {
+    this(seed, 20);
+  }
+
+  /** With {@code minSourceCount} above a site's meters, each site has one partition. */
+  MovingGrid(long seed, int minSourceCount) {
     random = new Random(seed);
     transformers = new ArrayList<>(TopologyGenerator.generate(SHAPE).transformers());
     world = new SimulatedWorld(seed);
@@ -109,7 +118,9 @@ final class MovingGrid {
     SHAPE.listSites().forEach(site -> cluster.addNodes(site, 3));
     Graph graph = buildGraph();
     cluster.initialize(
-        graph, Map.of(), definition -> definition.withLimits(new PlacementLimits(20, 500, 2_000)));
+        graph,
+        Map.of(),
+        definition -> definition.withLimits(new PlacementLimits(minSourceCount, 500, 2_000)));
     cluster.getNetwork().setBaseConditions(PathConditions.LOCAL, PathConditions.withDelay(30 * MS));
     cluster.listNodes().forEach(node -> node.getDisk().setSyncLatency(MS / 5, MS));
     SHAPE.listSites().forEach(this::startGateways);
@@ -198,6 +209,7 @@ final class MovingGrid {
             reader.client.getLoop().getNowNs(), reader.client.getLoop().getWallClockMs());
     String viewClass = (movedIds.contains(address.id()) ? "moved " : "") + address.type();
     maxAgesMs.merge(viewClass, freshness.ageMs(), Math::max);
+    maxFeedAgesMs.merge(viewClass, freshness.feedAgeMs(), Math::max);
     if (freshness.reason() != null) {
       staleReadCounts.merge(viewClass + ": " + freshness.reason(), 1, Integer::sum);
     } else {
@@ -284,6 +296,7 @@ final class MovingGrid {
             .toList();
     for (int index = 0; index < GATEWAY_COUNT_PER_SITE; index++) {
       SimulatedClient client = cluster.addClient(site);
+      gatewayNames.add(client.getName());
       cluster.waitUntil(
           "the gateway has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
       List<String> ownIds =
@@ -325,7 +338,7 @@ final class MovingGrid {
 
   @Override
   public String toString() {
-    return "stale reads %s; highest ages %s; longest gap of a region %d ms; phases %s"
-        .formatted(staleReadCounts, maxAgesMs, maxRegionUpdateGapMs, phaseTimesMs);
+    return "stale reads %s; highest ages %s; highest feed ages %s; longest gap of a region %d ms; phases %s"
+        .formatted(staleReadCounts, maxAgesMs, maxFeedAgesMs, maxRegionUpdateGapMs, phaseTimesMs);
   }
 }
