@@ -94,6 +94,7 @@ public final class HttpWebhookSender implements WebhookSender {
   private final Map<String, InetAddress> firstAddresses = new ConcurrentHashMap<>();
 
   private @Nullable CompletableFuture<Vertx> vertx;
+  private final WebhookWarmUp warmUp = new WebhookWarmUp();
 
   public HttpWebhookSender(Executor loop) {
     this.loop = loop;
@@ -101,7 +102,16 @@ public final class HttpWebhookSender implements WebhookSender {
 
   @Override
   public void prepareWebhook(Rule rule) {
-    getClient(rule);
+    CompletableFuture<Client> client = getClient(rule);
+    if (warmUp.recordArmedState(System.nanoTime())) {
+      client.thenAcceptAsync(this::warmUpClient, Thread::startVirtualThread);
+    }
+  }
+
+  private void warmUpClient(Client client) {
+    WebhookWarmUp.postSamples(
+        client.context.owner(),
+        (url, command) -> startPost(client, lookUpTarget(url), command, ""));
   }
 
   /** Creating a client takes too long for the loop. */

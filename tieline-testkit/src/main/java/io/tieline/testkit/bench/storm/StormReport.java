@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -145,6 +146,11 @@ public final class StormReport {
         .putNumber("command_delay_p99_ms", findPercentile(control.commandDelaysMs(), 99))
         .putNumber("command_delay_max_ms", findPercentile(control.commandDelaysMs(), 100))
         .putNumber("cold_start_ms", timeline.getValue(Series.NOT_CURRENT_MS, -1))
+        .putValue(
+            "warm_up_stale_seconds",
+            BitSet.valueOf(new long[] {timeline.getValue(Series.STALE_REGION_SECONDS, -1)}).stream()
+                .boxed()
+                .toList())
         .putNumber("gateway_count", plan.gateways.size())
         .putNumber("checked_view_count", viewCount)
         .putNumber("checked_outage_count", control.checkedOutageCount())

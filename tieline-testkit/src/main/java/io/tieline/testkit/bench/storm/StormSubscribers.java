@@ -264,7 +264,11 @@ final class StormSubscribers implements AutoCloseable {
         viewType.equals(GridTypes.REGION) ? Series.STALE_REGION_READS : Series.STALE_OTHER_READS,
         nowMs,
         1);
-    timeline.recordValue(Series.NOT_CURRENT_MS, nowMs, nowMs - model.clock.getLoadStartMs());
+    long loadMs = nowMs - model.clock.getLoadStartMs();
+    timeline.recordValue(Series.NOT_CURRENT_MS, nowMs, loadMs);
+    if (viewType.equals(GridTypes.REGION) && loadMs >= 0 && loadMs / 1_000 < Long.SIZE - 1) {
+      timeline.recordValue(Series.STALE_REGION_SECONDS, nowMs, 1L << (loadMs / 1_000));
+    }
     staleReads.recordRead(viewType, reason, nowMs);
     return true;
   }

@@ -24,6 +24,8 @@ final class Timeline {
     STALE_OTHER_READS,
     /** The time since the load's start, at a stale read or a late acknowledgement. */
     NOT_CURRENT_MS,
+    /** A bit for each of the load's first 63 seconds with a stale read of a region. */
+    STALE_REGION_SECONDS,
     STALE_DURATION_MS,
     UNFLAGGED_LAG_MS,
     ACK_MS,
@@ -45,6 +47,7 @@ final class Timeline {
             STALE_REGION_READS,
             STALE_OTHER_READS ->
             first + second;
+        case STALE_REGION_SECONDS -> first | second;
         default -> Math.max(first, second);
       };
     }
