@@ -51,15 +51,19 @@ final class PlanLocker {
     }
     return AdminClient.runForEach(conflictingIds, this::lockPartition)
         .thenCompose(ignored -> lockPartition(firstId))
-        .thenCompose(ignored -> AdminClient.runForEach(listOtherIds(), this::lockPartition));
+        .thenCompose(ignored ->
+            hasOtherCoordinator()
+                ? lockPartition(change.coordinatorId())
+                : CompletableFuture.completedFuture(true))
+        .thenCompose(ignored -> AdminClient.runForEach(listRemainingIds(), this::lockPartition));
   }
 
-  /** Call this after {@link #lockPartitions} and before the commit. */
-  CompletableFuture<Boolean> confirmFirstLock() {
-    return plan.isEmpty() ? CompletableFuture.completedFuture(true) : lockPartition(firstId);
+  private boolean hasOtherCoordinator() {
+    return !plan.isEmpty() && change.coordinatorId() != firstId;
   }
 
-  private List<Integer> listOtherIds() {
+  /** Includes the first partition if its lock needs the confirmation. */
+  private List<Integer> listRemainingIds() {
     Set<Integer> ids = new TreeSet<>(plan.edits().keySet());
     // A site that is cut off later learns the version and the required versions from its lock.
     plan.base().listReachableSites().forEach(site -> ids.add(site.partitions().getFirst().id()));
@@ -72,7 +76,7 @@ final class PlanLocker {
         ids.add(part.status().coordinatorId());
       }
     });
-    ids.remove(firstId);
+    ids.remove(hasOtherCoordinator() ? change.coordinatorId() : firstId);
     return List.copyOf(ids);
   }
 

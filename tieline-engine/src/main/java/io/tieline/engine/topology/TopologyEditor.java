@@ -249,13 +249,11 @@ public final class TopologyEditor {
             plan.edits().keySet().stream().findFirst().orElse(0),
             plan.requiredVersions(),
             Phase.LOCKED);
-    PlanLocker locker = new PlanLocker(preparer, plan, change);
     CompletableFuture<?> preparation =
-        locker
+        new PlanLocker(preparer, plan, change)
             .lockPartitions()
             .thenCompose(ignored ->
                 ChangeSteps.waitForAll(
-                    locker.confirmFirstLock(),
                     AdminClient.runForEach(
                         List.copyOf(plan.edits().values()),
                         edit -> stageEdit(preparer, plan, change, edit)),
