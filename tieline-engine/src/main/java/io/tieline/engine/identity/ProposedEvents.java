@@ -49,6 +49,7 @@ public final class ProposedEvents {
   private final SourceIdentities identities;
   private final EventChain chain;
   private final RecordTable extensions = new RecordTable(0, EXTENSION_LENGTH, EXTENSION_LENGTH);
+  private final RecentEventIndex recentEvents = new RecentEventIndex();
   private long[] rows = new long[0];
 
   // The open source.
@@ -216,9 +217,9 @@ public final class ProposedEvents {
 
   /**
    * Returns the verdict that the gap or the recent events give to the event at {@code index} of
-   * {@code stage}; otherwise {@link Verdict#UNDECIDED}.
+   * {@code stage}, whose source has {@code series}; otherwise {@link Verdict#UNDECIDED}.
    */
-  public Verdict judgeBelowMarks(EventStage stage, int index, int fieldCount, long silentAfterMs) {
+  public Verdict judgeBelowMarks(EventStage stage, int index, long series, int fieldCount, long silentAfterMs) {
     long sequence = stage.values[EventStage.SEQUENCES + index];
     long timestampMs = stage.values[EventStage.TIMESTAMPS + index];
     long generation = stage.values[EventStage.GENERATIONS + index];
@@ -230,9 +231,26 @@ public final class ProposedEvents {
     if (distance > 0 && !identities.isInLostRange(handle, generation, sequence, timestampMs)) {
       return judgeFreeKey(sequence, timestampMs, distance, silentAfterMs);
     }
+    if (hasIndexedOriginal(stage, index, series, fieldCount)) {
+      return Verdict.DUPLICATE;
+    }
     return timestampMs < state[Marks.TIMESTAMP_MS] - MAX_CHAIN_AGE_MS
         ? Verdict.UNDECIDED
         : judgeByChain(stage, index, fieldCount, silentAfterMs);
+  }
+
+  private boolean hasIndexedOriginal(EventStage stage, int index, long series, int fieldCount) {
+    long sequence = stage.values[EventStage.SEQUENCES + index];
+    long key = KeyGap.encodeKey(sequence, stage.values[EventStage.TIMESTAMPS + index]);
+    if (!chain.cursor.moveTo(recentEvents.findPosition(handle, key)).moveToNextEvent(1)) {
+      return false;
+    }
+    Rows row = chain.cursor.readRow();
+    return row.getCount() > 0
+        && row.getSeries(0) == series
+        && row.get(0, ReadingColumns.GENERATION) == stage.values[EventStage.GENERATIONS + index]
+        && row.get(0, ReadingColumns.SEQUENCE) == sequence
+        && isEqual(row, stage, index, fieldCount);
   }
 
   /** Returns the position of the original, right after the verdict {@link Verdict#DUPLICATE}. */
@@ -319,6 +337,9 @@ public final class ProposedEvents {
       boolean isRegular = generation == state[Marks.GENERATION] && skippedCount < Integer.MAX_VALUE;
       step =
           isRegular ? (int) (skippedCount + 1) * (sequence == NULL ? -1 : 1) : EventChain.IRREGULAR;
+    }
+    if (!KeyGap.isEmpty(state, GAP)) {
+      recentEvents.addEvent(handle, KeyGap.encodeKey(sequence, timestampMs), position);
     }
     chain.linkEvent(position, getLastPosition(), step);
     Marks.addEvent(state, 0, generation, sequence, timestampMs);

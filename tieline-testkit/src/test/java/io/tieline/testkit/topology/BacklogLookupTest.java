@@ -58,6 +58,21 @@ final class BacklogLookupTest {
     saveBacklogWithoutLookup();
   }
 
+  @Test
+  void aResendOfARecentBacklogNeedsNoLookup() {
+    for (int cycle = 2; cycle < BACKLOG_COUNT - 1; cycle++) {
+      saveReadings(cycle);
+    }
+    long searchCount = countSearches();
+
+    for (int cycle = 1; cycle < BACKLOG_COUNT - 1; cycle++) {
+      assertThat(sendReadings(cycle)).containsOnly(EventResult.DUPLICATE);
+    }
+    assertThat(sendReadings(BACKLOG_COUNT + 1)).containsOnly(EventResult.DUPLICATE);
+
+    assertThat(countSearches()).isEqualTo(searchCount);
+  }
+
   private void saveBacklogWithoutLookup() {
     long searchCount = countSearches();
     for (int cycle = 2; cycle <= BACKLOG_COUNT; cycle++) {
@@ -72,8 +87,12 @@ final class BacklogLookupTest {
         .sum();
   }
 
-  /** Every second meter has no sequences. */
   private void saveReadings(int cycle) {
+    assertThat(sendReadings(cycle)).containsOnly(EventResult.SAVED);
+  }
+
+  /** Every second meter has no sequences. */
+  private List<EventResult> sendReadings(int cycle) {
     EventBuffer events = new EventBuffer(3);
     long[] fields = {1, ActorSchema.NULL, ActorSchema.NULL};
     for (int meter = 0; meter < METER_COUNT; meter++) {
@@ -83,6 +102,6 @@ final class BacklogLookupTest {
     results.clear();
     assertThat(stream.offer(events, 0)).isEqualTo(METER_COUNT);
     fixture.cluster.waitUntil("all results", 1_000 * MS, () -> results.size() == METER_COUNT);
-    assertThat(results).containsOnly(EventResult.SAVED);
+    return results;
   }
 }
