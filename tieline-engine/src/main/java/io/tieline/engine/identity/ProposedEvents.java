@@ -219,7 +219,8 @@ public final class ProposedEvents {
    * Returns the verdict that the gap or the recent events give to the event at {@code index} of
    * {@code stage}, whose source has {@code series}; otherwise {@link Verdict#UNDECIDED}.
    */
-  public Verdict judgeBelowMarks(EventStage stage, int index, long series, int fieldCount, long silentAfterMs) {
+  public Verdict judgeBelowMarks(
+      EventStage stage, int index, long series, int fieldCount, long silentAfterMs) {
     long sequence = stage.values[EventStage.SEQUENCES + index];
     long timestampMs = stage.values[EventStage.TIMESTAMPS + index];
     long generation = stage.values[EventStage.GENERATIONS + index];

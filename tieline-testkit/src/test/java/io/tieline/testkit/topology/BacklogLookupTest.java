@@ -21,7 +21,8 @@ final class BacklogLookupTest {
 
   private final MoveFixture fixture = new MoveFixture(METER_COUNT);
   private final List<EventResult> results = new ArrayList<>();
-  private final long startMs = SimulatedWorld.convertToWallClockMs(fixture.world.getTimeNs());
+  private final long startMs =
+      SimulatedWorld.convertToWallClockMs(fixture.world.getTimeNs()) - 2_000L * BACKLOG_COUNT;
   private final IngestStream stream;
 
   BacklogLookupTest() {
@@ -31,15 +32,18 @@ final class BacklogLookupTest {
         client
             .getIngestRouter()
             .openStream(0, "gateway", false, (_, result) -> results.add(result));
+  }
+
+  private void startBacklog(int silenceS) {
     saveReadings(0);
-    // That reading is then too old to move with the state.
-    fixture.runForSeconds(2 * BACKLOG_COUNT + 2);
+    fixture.runForSeconds(silenceS);
     saveReadings(BACKLOG_COUNT + 1);
     saveReadings(1);
   }
 
   @Test
   void aNewOwnerNeedsNoLookup() {
+    startBacklog(7);
     int partitionId = fixture.locateMeter("M0");
     Objects.requireNonNull(fixture.cluster.findOwner(partitionId)).losePower();
     fixture.runForSeconds(2);
@@ -49,6 +53,8 @@ final class BacklogLookupTest {
 
   @Test
   void aMovedMeterWaitsForNoImport() {
+    // The first reading is then too old to move with the state.
+    startBacklog(42);
     fixture.grid.limitImportSteps(0);
     fixture.moveMeters(4);
     fixture.runForSeconds(1);
@@ -60,6 +66,7 @@ final class BacklogLookupTest {
 
   @Test
   void aResendOfARecentBacklogNeedsNoLookup() {
+    startBacklog(0);
     for (int cycle = 2; cycle < BACKLOG_COUNT - 1; cycle++) {
       saveReadings(cycle);
     }

@@ -145,7 +145,11 @@ public final class EventJudge {
         aboveMarks
             ? Verdict.NEW
             : proposed.judgeBelowMarks(
-                stage, index, sources.getHistory().getSeries(handle), fieldCount, graph.getSettings().silentAfterMs());
+                stage,
+                index,
+                sources.getHistory().getSeries(handle),
+                fieldCount,
+                graph.getSettings().silentAfterMs());
     if (verdict == Verdict.DUPLICATE) {
       duplicateListener.onDuplicate(stage.getBatchIndex(index), proposed.getOriginalPosition());
     } else if (verdict == Verdict.UNDECIDED) {
