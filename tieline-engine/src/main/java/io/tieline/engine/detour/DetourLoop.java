@@ -56,6 +56,16 @@ record DetourLoop(EventLoop loop, DetourRouter router) implements EventLoop {
   }
 
   @Override
+  public long getCpuNs() {
+    return loop.getCpuNs();
+  }
+
+  @Override
+  public long getBusyNs() {
+    return loop.getBusyNs();
+  }
+
+  @Override
   public int getParallelism() {
     return loop.getParallelism();
   }
