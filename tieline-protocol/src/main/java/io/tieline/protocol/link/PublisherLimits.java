@@ -4,7 +4,8 @@ package io.tieline.protocol.link;
  * How one class of subscribers is served.
  *
  * @param framesPerSecond the budget that all of the class's connections share
- * @param dedicatedFramesPerSecond the same on a dedicated relay, which has no other work
+ * @param dedicatedFramesPerSecond the same on a dedicated relay, which has no other work. It falls
+ *     to half as the event loop gets busy or late
  * @param dedicatedBulkIntervalNs how long after a connection's last frame a dedicated relay sends
  *     one that has no {@link LinkCache#isUrgent urgent} row
  * @param maxFlushIntervalNs the longest wait for a frame, which overrides the budget
@@ -33,5 +34,5 @@ record PublisherLimits(
           4 << 20);
   static final PublisherLimits CLIENTS =
       new PublisherLimits(
-          400, 2_000, 0, 40_000_000L, 40_000_000L, 500_000_000L, 120_000_000_000L, 192 << 10);
+          400, 3_000, 0, 40_000_000L, 40_000_000L, 500_000_000L, 120_000_000_000L, 192 << 10);
 }

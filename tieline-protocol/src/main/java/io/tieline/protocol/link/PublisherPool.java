@@ -109,7 +109,10 @@ final class PublisherPool {
 
   private long computeFrameIntervalNs() {
     int publisherCount = Math.max(1, activePublisherCount);
-    int framesPerSecond = dedicated ? limits.dedicatedFramesPerSecond() : limits.framesPerSecond();
+    long framesPerSecond =
+        dedicated
+            ? (long) (limits.dedicatedFramesPerSecond() / (1 + overloadDetector.getPressure()))
+            : limits.framesPerSecond();
     long budgetedNs =
         Math.min(1_000_000_000L / framesPerSecond, limits.maxFlushIntervalNs() / publisherCount);
     double lateness =
@@ -127,6 +130,9 @@ final class PublisherPool {
 
   private void runTick() {
     overloadDetector.recordTick(loop.getNowNs(), loop.getNowNs() - tickDueNs);
+    if (dedicated) {
+      overloadDetector.recordBusyTime(loop.getNowNs(), loop.getCpuNs());
+    }
 
     tickDueNs = 0;
     activePublisherCount = 0;
