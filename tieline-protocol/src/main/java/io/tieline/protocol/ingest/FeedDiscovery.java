@@ -21,14 +21,18 @@ import org.jspecify.annotations.Nullable;
  * missed their origin's {@link IngestMessage#FEED_MOVES}. Other changes of the map must not repeat
  * that.
  *
- * <p>A node of the client's site asks the owners on its own connections, except those of that site
- * at the start. Otherwise each of thousands of gateways would connect to every owner.
+ * <p>A node of the client's site asks the owners on its own connections, except those of a small
+ * site at the start. Otherwise each of thousands of gateways would connect to every owner.
  */
 final class FeedDiscovery {
   /** Asking directly costs a connection, so further partitions are asked at 40 a second. */
   private static final int FIRST_DIRECT_COUNT = 64;
 
   private static final int DIRECT_COUNT_PER_STEP = 4;
+
+  /** The most partitions of the client's own site that the first discovery asks directly. */
+  private static final int MAX_SMALL_SITE_PARTITION_COUNT = 8;
+
   private static final long RELAY_RETRY_NS = 250_000_000L;
 
   /** The client may have a path that its site's nodes lack. */
@@ -106,11 +110,10 @@ final class FeedDiscovery {
   /** Adds {@code candidateIds} to the partitions that are still to be asked. */
   void startDiscovery(ClusterMap map, List<Integer> candidateIds) {
     String siteName = router.directory.getSiteName();
-    boolean hasRelay =
-        map.getSites().stream()
-            .anyMatch(site -> site.name().equals(siteName) && !site.partitions().isEmpty());
-    // The connections of the first discovery are what later ones use as relays.
-    boolean relaysOwnSite = started && router.selectRelay() != null;
+    SiteMap ownSite = map.findSite(siteName);
+    int ownPartitionCount = ownSite == null ? 0 : ownSite.partitions().size();
+    boolean hasRelay = ownPartitionCount > 0;
+    boolean relaysOwnSite = started || ownPartitionCount > MAX_SMALL_SITE_PARTITION_COUNT;
     started = true;
     List<Integer> ids = new ArrayList<>();
     relayedIds.removeIf(id -> map.findPartition(id) == null);
@@ -139,12 +142,32 @@ final class FeedDiscovery {
       relayedIds.clear();
     }
     askDirectly(DIRECT_COUNT_PER_STEP);
-    NodeChannel relay = relayedIds.isEmpty() || nowNs < nextRelayNs ? null : router.selectRelay();
-    if (relay != null) {
+    if (relayedIds.isEmpty() || nowNs < nextRelayNs) {
+      return;
+    }
+    NodeChannel relay = router.selectRelay();
+    if (relay == null) {
+      askOwnPartition();
+    } else {
       nextRelayNs = nowNs + RELAY_RETRY_NS;
       relayedIds.forEach(
           id -> relay.startMessage(IngestMessage.RELAY_QUERY, id).writeString(feedKey));
       relay.flushFrame();
+    }
+  }
+
+  /** Asks a random partition of the client's site, whose owner can then be the relay. */
+  private void askOwnPartition() {
+    ClusterMap map = router.directory.getMap();
+    List<Integer> ids =
+        relayedIds.stream()
+            .filter(id ->
+                map != null && map.getHomeSite(id).name().equals(router.directory.getSiteName()))
+            .toList();
+    if (!ids.isEmpty()) {
+      Integer id = ids.get(router.loop.getRandom().nextInt(ids.size()));
+      relayedIds.remove(id);
+      candidateListener.accept(id);
     }
   }
 
