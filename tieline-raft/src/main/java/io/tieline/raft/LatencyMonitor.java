@@ -177,6 +177,8 @@ final class LatencyMonitor {
                 >= Math.max(UNRESPONSIVE_NS, SLOW_FACTOR * latencyNs)
                     + context.health.getLoopLatencyNs()
             && appendDelayNs > SUSPICIOUS_DELAY_NS + context.health.getLoopLatencyNs()
+            // A leader that has since been silent is left to the leader timeout, which adapts.
+            && getUnheardNs(leader, running) >= UNRESPONSIVE_NS / 2
             && !moveBackoff.isActive(nowNs);
   }
 
@@ -223,13 +225,13 @@ final class LatencyMonitor {
         && excessNs / SLOW_FACTOR > running.getReportedLatencyNs();
   }
 
-  /**
-   * Returns whether entries arrive from {@code peer}, while this node's probes are still queued.
-   */
   private boolean isUnheardBy(PeerChannel peer, LatencyProbe running) {
-    long silenceNs = context.clock.getTimeNs() - lastAppendNs;
-    return running.getUnansweredNs(peer.getName()) - silenceNs
-        >= PROBE_DURATION_NS / 2 + peer.getAllowanceNs();
+    return getUnheardNs(peer, running) >= PROBE_DURATION_NS / 2 + peer.getAllowanceNs();
+  }
+
+  /** Returns for how long entries have arrived from {@code peer} without an answer to a probe. */
+  private long getUnheardNs(PeerChannel peer, LatencyProbe running) {
+    return running.getUnansweredNs(peer.getName()) - (context.clock.getTimeNs() - lastAppendNs);
   }
 
   private void requestProbes() {

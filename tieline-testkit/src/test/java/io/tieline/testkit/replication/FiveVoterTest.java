@@ -136,6 +136,24 @@ class FiveVoterTest {
     assertThat(measureLongestPauseNs(cluster, SECOND)).isLessThan(600 * MS);
   }
 
+  @Test
+  void stallAfterLateFramesIsNotTakenForASendQueue() {
+    TestCluster cluster = startCluster(1, VOTERS);
+    TestNode leader = cluster.getNode("a");
+    cluster.senderConditions.put("a", PathConditions.withDelay(170 * MS));
+    cluster.world.runFor(40 * MS);
+    cluster.heal();
+    cluster.world.runFor(2 * SECOND);
+    cluster.senderConditions.put("a", PathConditions.withDelay(110 * MS));
+    cluster.world.runFor(200 * MS);
+
+    cluster.heal();
+    leader.getLoop().stallRepeatedly(380 * MS, SECOND, SECOND);
+    cluster.world.runFor(2 * SECOND);
+
+    assertThat(cluster.getHistory(GROUP).getLeaderCount()).isOne();
+  }
+
   @ParameterizedTest
   @EnumSource
   void slowLeaderIsReplacedOnce(Slowness slowness) {
