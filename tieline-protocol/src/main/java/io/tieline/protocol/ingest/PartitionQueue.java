@@ -559,8 +559,7 @@ final class PartitionQueue {
   }
 
   private void resendToNewOwner() {
-    // A small first round gets the oldest events acknowledged while the new owner is still slow.
-    window.onTimeout();
+    window.onNewOwner();
     currentBackoff.reset();
     requeueBatches();
     long minSendTimeNs = router.loop.getNowNs() - MAX_CONFIRMATION_RESEND_AGE_NS;

@@ -112,6 +112,15 @@ final class SendWindow {
     }
   }
 
+  /**
+   * A feed is lost unless its backlog is saved within about 0.35 s of a takeover, and each round of
+   * a slow start would wait for a look-up. See journal/slow-machines.md.
+   */
+  void onNewOwner() {
+    batchEventLimit =
+        Math.max(batchEventLimit, MAX_BATCH_EVENTS / Batch.SMALL_EVENT_COUNT * smallBatchEvents);
+  }
+
   void onTimeout() {
     batchEventLimit = smallBatchEvents;
   }

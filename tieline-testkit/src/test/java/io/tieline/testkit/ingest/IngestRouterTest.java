@@ -167,6 +167,24 @@ class IngestRouterTest {
   }
 
   @Test
+  void sendsTheBacklogOfAFailoverInOneRound() {
+    local.commitDelayNs = 100 * MS;
+    for (int index = 0; index < 6_000; index++) {
+      gateway.writeEvent("a" + index % 50);
+      if (index == 50) {
+        gateway.writeFor(300);
+        cluster.getNode("a-1").pause();
+      }
+    }
+    gateway.writeFor(250);
+
+    local.owner = "a-3";
+    gateway.writeFor(150);
+
+    assertThat(gateway.writes.stream().filter(write -> write.result == SAVED)).hasSize(6_000);
+  }
+
+  @Test
   void resendsNothingToASlowOwner() {
     local.commitDelayNs = 4000 * MS;
     gateway.writeFor(100, "a1");
