@@ -47,6 +47,9 @@ final class ActorTracker {
   /** Whether one look-up is due although the copy's partition has not said that the actor left. */
   boolean mayHaveMoved;
 
+  /** Whether it has followed a destination since its last row. Outdated ones can form a cycle. */
+  boolean forwarded;
+
   private final ActorTrackers trackers;
   private volatile @Nullable Publication publication;
   private long publishedHistoryId;
@@ -146,6 +149,7 @@ final class ActorTracker {
       return false;
     }
 
+    forwarded = false;
     boolean updated = false;
     if (readerCount > 0 && canPublish(source)) {
       publishedHistoryId = source.historyId;

@@ -189,13 +189,29 @@ final class ActorTrackers {
       PinnedView pinnedView = map.findPinnedView(tracker.address);
       if (pinnedView != null && tracker.copy == null) {
         tracker.moveToTable(cache.openTable(pinnedView.partitionId()));
-      } else {
+      } else if (!tryFollowDestination(tracker, map)) {
         trackersInLookup.add(tracker);
         cache.fallbackReader.addTracker(tracker);
         batches.computeIfAbsent(typeIndex, key -> new ArrayList<>()).add(tracker);
       }
     }
     batches.forEach(this::sendLookups);
+  }
+
+  /** Saves the search of all sites, which asks every partition while the topology is changing. */
+  private boolean tryFollowDestination(ActorTracker tracker, ClusterMap map) {
+    Copy copy = tracker.copy;
+    if (tracker.forwarded
+        || copy == null
+        || copy.state != RowTable.State.GONE
+        || copy.destinationId < 0
+        || map.findPartition(copy.destinationId) == null) {
+      return false;
+    }
+    tracker.forwarded = true;
+    tracker.mayHaveMoved = false;
+    tracker.moveToTable(cache.openTable(copy.destinationId));
+    return true;
   }
 
   private void sendLookups(int typeIndex, List<ActorTracker> all) {

@@ -73,13 +73,20 @@ final class BinaryEncoder implements FrameEncoder {
 
   @Override
   public void writeLeave(int linkId, int serial) {
-    writeLinkTag(LinkFormat.GONE, linkId).writeVarLong(serial).writeBoolean(false);
+    writeMove(linkId, serial, -1);
+  }
+
+  @Override
+  public void writeMove(int linkId, int serial, int destinationId) {
+    writeLinkTag(LinkFormat.GONE, linkId)
+        .writeVarLong(serial)
+        .writeVarLong(destinationId < 0 ? 0 : LinkFormat.GONE_FIRST_DESTINATION + destinationId);
   }
 
   /** Refuses a subscription. Call {@link #sendRefusals} before the present callback returns. */
   void writeRefusal(int channelId, StreamKind kind, int linkId, int serial) {
     selectStream(channelId, kind);
-    writeLinkTag(LinkFormat.GONE, linkId).writeVarLong(serial).writeBoolean(true);
+    writeLinkTag(LinkFormat.GONE, linkId).writeVarLong(serial).writeVarLong(LinkFormat.GONE_REFUSED);
     if (output.getLength() >= MAX_REFUSAL_FRAME_BYTES) {
       sendRefusals();
     }

@@ -34,6 +34,9 @@ public final class Copy {
 
   RowTable.State state = RowTable.State.PENDING;
 
+  /** While the state is gone: the partition to which the actor has moved, or -1 if unknown. */
+  int destinationId = -1;
+
   /** The upstream's number for this copy: the owner's slot, or the serial of the subscription. */
   int upstreamId;
 

@@ -227,7 +227,8 @@ final class CopyTable extends ObservableRowTable {
     return path.size() == 1 || (!path.isEmpty() && confirmedSlots.cardinality() == getCopyCount());
   }
 
-  void markGone(Copy copy) {
+  void markGone(Copy copy, int destinationId) {
+    copy.destinationId = destinationId;
     if (copy.state != State.GONE) {
       copy.state = State.GONE;
       groups.leaveGroup(copy);

@@ -30,6 +30,11 @@ public interface FrameEncoder {
   /** Takes a link out of its group, because the partition does not have the actor. */
   void writeLeave(int linkId, int serial);
 
+  /** Like {@link #writeLeave}. {@code destinationId} is the actor's new partition, or -1. */
+  default void writeMove(int linkId, int serial, int destinationId) {
+    writeLeave(linkId, serial);
+  }
+
   /**
    * Writes the row in {@code slot} as a delta from the lower {@code heldVersion}. Returns false if
    * the encoding or the table has no such delta.

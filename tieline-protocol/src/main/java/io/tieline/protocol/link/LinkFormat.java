@@ -46,6 +46,10 @@ final class LinkFormat {
   private static final long NS_PER_US = 1_000;
   private static final StaleReason[] REASONS = StaleReason.values();
 
+  // The cause in a GONE record. It is 0 if the partition lacks the actor, and knows no destination.
+  static final int GONE_REFUSED = 1;
+  static final int GONE_FIRST_DESTINATION = 2;
+
   private LinkFormat() {}
 
   static WireWriter writeTag(WireWriter output, int kind, int id) {

@@ -231,7 +231,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   private void detachCopy(int slot, RowTable.State state) {
     Copy copy = table.getCopy(tableSlots[slot]);
     if (state == RowTable.State.GONE) {
-      table.markGone(copy);
+      table.markGone(copy, ownedTable.findDestinationId(slot));
     } else if (groupsBySlot[slot] != null) {
       table.detachProof(copy);
     }

@@ -189,7 +189,7 @@ final class PublisherStream {
     if (source == null) {
       if (link.copy.state == RowTable.State.GONE) {
         leaveGroup(link);
-        encoder.writeLeave(link.id, link.serial);
+        encoder.writeMove(link.id, link.serial, link.copy.destinationId);
       }
       return;
     }

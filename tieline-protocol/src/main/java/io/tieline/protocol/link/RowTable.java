@@ -66,6 +66,11 @@ public interface RowTable {
 
   State getState(int slot);
 
+  /** At an owner, returns the partition to which a gone actor has just moved; otherwise -1. */
+  default int findDestinationId(int slot) {
+    return -1;
+  }
+
   long getVersion(int slot);
 
   /** Returns the history to which the version of a present row belongs. */

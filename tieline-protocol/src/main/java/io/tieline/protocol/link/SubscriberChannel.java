@@ -279,7 +279,7 @@ final class SubscriberChannel implements Upstream {
   }
 
   /** Handles a link's move into {@code group}; a negative group means that the actor is gone. */
-  void onConfirmation(int slot, int serial, int group, long historyId) {
+  void onConfirmation(int slot, int serial, int group, long historyId, int destinationId) {
     Copy copy = table.findCopy(slot);
     if (copy == null || copy.upstreamId != serial) {
       return;
@@ -290,7 +290,7 @@ final class SubscriberChannel implements Upstream {
     table.confirmedSlots.set(slot);
     table.setRefused(copy, false);
     if (group < 0) {
-      table.markGone(copy);
+      table.markGone(copy, destinationId);
       return;
     }
     if (historyId == HeldVersion.UNKNOWN_HISTORY) {

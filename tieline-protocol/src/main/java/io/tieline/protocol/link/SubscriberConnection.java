@@ -277,11 +277,12 @@ final class SubscriberConnection implements Dialer.Listener {
     int serial = frame.readVarInt();
     int group = kind == LinkFormat.JOIN ? frame.readVarInt() : -1;
     historyId += kind == LinkFormat.JOIN ? frame.readSignedVarLong() : 0;
-    boolean refused = kind == LinkFormat.GONE && frame.readBoolean();
-    if (channel != null && refused) {
+    int cause = kind == LinkFormat.GONE ? frame.readVarInt() : 0;
+    if (channel != null && cause == LinkFormat.GONE_REFUSED) {
       channel.onRefusal(linkId, serial);
     } else if (channel != null) {
-      channel.onConfirmation(linkId, serial, group, historyId);
+      int destinationId = Math.max(-1, cause - LinkFormat.GONE_FIRST_DESTINATION);
+      channel.onConfirmation(linkId, serial, group, historyId, destinationId);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tieline.testkit.topology;
 
+import java.util.Objects;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,11 +18,33 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A topology change makes no subscriber search for actors that have not moved. */
+/** A topology change makes no subscriber search for its actors. */
 final class SubscriberLookupTest {
   private final GridDraft draft = new GridDraft();
   private final SimulatedCluster cluster = SimulatedCluster.start(1, draft.buildGraph(Map.of()));
   private int lookupCount;
+
+  @Test
+  void aSubscriberFollowsAMovedActorWithoutASearch() {
+    SimulatedClient client = cluster.addClient("a");
+    List<ViewSubscription> subscriptions =
+        Stream.of("transformer/T4", "meter/M12")
+            .map(name -> client.getLinkClient().subscribe(ActorAddress.parse(name), _ -> {}))
+            .toList();
+    cluster.getWorld().runFor(2_000 * MS);
+    countLookups(client);
+
+    draft.sites[4] = "c";
+    applyDraft();
+
+    assertThat(lookupCount).isZero();
+    assertThat(subscriptions)
+        .allMatch(view ->
+            Objects.requireNonNull(view.getSnapshot())
+                    .getFreshness(client.getLoop().getNowNs(), client.getLoop().getWallClockMs())
+                    .reason()
+                == null);
+  }
 
   @Test
   void aSubscriberWhoseProofsAreLateLocatesNothing() {
@@ -37,6 +60,15 @@ final class SubscriberLookupTest {
             .toList();
     cluster.getWorld().runFor(6_000 * MS);
     assertThat(subscriptions).allMatch(view -> view.getState() == ViewSubscription.State.PRESENT);
+    countLookups(client);
+
+    draft.transformers[0] = 1;
+    applyDraft();
+
+    assertThat(lookupCount).isZero();
+  }
+
+  private void countLookups(SimulatedClient client) {
     cluster
         .getWorld()
         .setFrameFilter((from, to, service, frame) -> {
@@ -46,7 +78,9 @@ final class SubscriberLookupTest {
           return frame;
         });
 
-    draft.transformers[0] = 1;
+  }
+
+  private void applyDraft() {
     TopologyEditor editor =
         new TopologyEditor(cluster.createAdminClient("a"), cluster.getMergedMap());
     cluster.waitForResult(
@@ -54,7 +88,5 @@ final class SubscriberLookupTest {
             TopologyPlanner.planChange(
                 cluster.waitForResult(editor.readTopology()), draft.buildGraph(Map.of()))));
     cluster.getWorld().runFor(3_000 * MS);
-
-    assertThat(lookupCount).isZero();
   }
 }

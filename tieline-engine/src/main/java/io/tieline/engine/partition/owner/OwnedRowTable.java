@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.engine.partition.replica.ChangeState;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -58,6 +59,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   private final ActorGraph graph;
   private final ProofGroups groups;
   private final FeedMonitor feeds;
+  private final ChangeState change;
   private final OwnerLog log;
   private final Map<Combiner, OwnedPartial> partials = new HashMap<>();
   private final WithheldViews withheldViews;
@@ -82,7 +84,8 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   private boolean withheld;
 
-  OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds) {
+  OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds, ChangeState change) {
+    this.change = change;
     this.feeds = feeds;
     this.log = log;
     withheldViews = new WithheldViews(log);
@@ -195,6 +198,11 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
       return partial.updateState(withheldViews, log);
     }
     return getSlot(number).source ? State.PRESENT : State.GONE;
+  }
+
+  @Override
+  public int findDestinationId(int number) {
+    return change.findDestinationId(getSlot(number).address);
   }
 
   boolean isWithheld() {

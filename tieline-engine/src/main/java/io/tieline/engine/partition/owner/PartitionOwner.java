@@ -146,7 +146,7 @@ public final class PartitionOwner implements IngestTarget {
     inputs = new RemoteInputs(log, graph, rowTables, getInheritedProofMs(graph), this::onProgress);
     groups = new ProofGroups(graph, log, feeds, inputs);
     newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change, Map.of());
-    table = new OwnedRowTable(graph, log, groups, feeds);
+    table = new OwnedRowTable(graph, log, groups, feeds, change);
     graph.setObserver(table);
     progressTimer = loop.createTimer(this::onProgress);
     checkTimer = loop.createTimer(this::checkExpiry);

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.replica;
 
+import java.util.HashMap;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ActorChanges;
@@ -74,6 +75,9 @@ public final class ChangeState {
 
   /** Those of the last activated edit. No snapshot has them. */
   private @Nullable ActorChanges lastActorChanges;
+
+  /** The departures of {@link #edit}, from their first use on. */
+  private Map<ActorAddress, Integer> destinationIds = new HashMap<>();
 
   private List<SiteLink> siteLinks = List.of();
 
@@ -195,6 +199,14 @@ public final class ChangeState {
             && !edit.keepsLinks()
         ? edit
         : null;
+  }
+
+  /** Returns the partition to which the present change moves {@code actor} from here, or -1. */
+  public int findDestinationId(ActorAddress actor) {
+    if (edit != null && destinationIds.isEmpty()) {
+      edit.departures().forEach(move -> destinationIds.put(move.address(), move.peerId()));
+    }
+    return destinationIds.getOrDefault(actor, Move.REMOVED);
   }
 
   /** Returns the departures of the prepared edit, until its activation. */
@@ -569,6 +581,7 @@ public final class ChangeState {
   private void discardEdit() {
     editBytes = new byte[0];
     edit = null;
+    destinationIds = new HashMap<>();
     preparation = null;
     imports.discardImports();
   }
