@@ -86,7 +86,9 @@ final class BinaryEncoder implements FrameEncoder {
   /** Refuses a subscription. Call {@link #sendRefusals} before the present callback returns. */
   void writeRefusal(int channelId, StreamKind kind, int linkId, int serial) {
     selectStream(channelId, kind);
-    writeLinkTag(LinkFormat.GONE, linkId).writeVarLong(serial).writeVarLong(LinkFormat.GONE_REFUSED);
+    writeLinkTag(LinkFormat.GONE, linkId)
+        .writeVarLong(serial)
+        .writeVarLong(LinkFormat.GONE_REFUSED);
     if (output.getLength() >= MAX_REFUSAL_FRAME_BYTES) {
       sendRefusals();
     }

@@ -1,6 +1,5 @@
 package io.tieline.testkit.topology;
 
-import java.util.Objects;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -77,7 +77,6 @@ final class SubscriberLookupTest {
           }
           return frame;
         });
-
   }
 
   private void applyDraft() {

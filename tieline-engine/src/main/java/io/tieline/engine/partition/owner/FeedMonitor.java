@@ -53,6 +53,12 @@ final class FeedMonitor {
   /** It waits at least this long after its own start, unless the views are already stale. */
   private static final int MIN_FAILOVER_WAIT_PERCENT = 30;
 
+  /**
+   * A gateway that has confirmed to a new owner confirms its frozen sources within this time,
+   * unless their events wait. A longer wait would only keep all other rows without a proof.
+   */
+  private static final int FROZEN_CONFIRMATION_PERCENT = 5;
+
   /** A lost feed is restored immediately by a proof of up to this age. */
   private static final int RESTORE_AGE_PERCENT = 50;
 
@@ -307,7 +313,13 @@ final class FeedMonitor {
       proofs.remove(FeedTable.getTransitKey(key));
     } else {
       // A new transit feed must copy the proof from before this confirmation.
-      getFeedProof(transit);
+      FeedProof transitProof = getFeedProof(transit);
+      if (transitProof.firstSeenNs == Proof.NO_TIME && transit.getReleaseVersion() == 0) {
+        transitProof.firstDeadlineNs =
+            Math.min(
+                transitProof.firstDeadlineNs,
+                log.getNowNs() + scaleTimeoutNs(FROZEN_CONFIRMATION_PERCENT));
+      }
     }
     FeedProof proof = proofs.computeIfAbsent(key, unused -> createUnconfirmedProof());
     raiseProof(feed, proof, timeNs);

@@ -1,8 +1,8 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.engine.partition.replica.ChangeState;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.FeedSummary.State;
+import io.tieline.engine.partition.replica.ChangeState;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.Combiner;
 import io.tieline.engine.partition.state.GraphObserver;
@@ -84,7 +84,8 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   private boolean withheld;
 
-  OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds, ChangeState change) {
+  OwnedRowTable(
+      ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds, ChangeState change) {
     this.change = change;
     this.feeds = feeds;
     this.log = log;

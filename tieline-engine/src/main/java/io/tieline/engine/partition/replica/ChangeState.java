@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.replica;
 
-import java.util.HashMap;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.HistoryReference;
 import io.tieline.engine.partition.change.ActorChanges;
@@ -33,6 +32,7 @@ import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
