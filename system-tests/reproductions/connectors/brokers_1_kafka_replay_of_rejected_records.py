@@ -39,7 +39,7 @@ def main():
 
         def apply_topology(rows):
             topology_file.write_text(TOPOLOGY_HEADER + "".join(row + "\n" for row in rows))
-            run_tieline("topology", "apply", topology_file, "--url", url)
+            run_tieline("topology", "apply", topology_file, "--yes", "--url", url)
 
         def take_over_site():
             if not HAS_UNREACHABLE_SITE:
