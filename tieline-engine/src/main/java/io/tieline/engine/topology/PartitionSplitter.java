@@ -107,7 +107,7 @@ public final class PartitionSplitter {
   private CompletableFuture<SiteMap> splitPartitions(
       SiteMap site, Function<ClusterTopology, Map<Integer, Integer>> partCounter) {
     int siteIndex = site.getIndex();
-    TopologyEditor editor = new TopologyEditor(admin, map, site.name()).acceptExpiry();
+    TopologyEditor editor = new TopologyEditor(admin, map, site.name()).skipQuotaChecks();
     return editor
         .readTopology(id -> false)
         .thenCompose(before ->
@@ -126,12 +126,29 @@ public final class PartitionSplitter {
                           newCount - listEmptyPartitions(before, siteIndex).size())
                       .thenCompose(ignored -> editor.readTopology(partCounts::containsKey))
                       .thenCompose(current ->
-                          admin.computeInBackground(
-                              () -> planBatches(current, siteIndex, partCounts)));
+                          admin
+                              .computeInBackground(() -> planBatches(current, siteIndex, partCounts))
+                              .thenCompose(batches ->
+                                  checkQuotas(current.map(), batches, partCounts)
+                                      .thenApply(ignored -> batches)));
                 }))
         .thenCompose(batches ->
             AdminClient.runInLanes(batches.iterator(), 1, batch -> moveBatch(editor, batch)))
         .thenCompose(ignored -> admin.readSite(site));
+  }
+
+  /** Covers the whole split, since each batch alone adds little. */
+  private CompletableFuture<Boolean> checkQuotas(
+      ClusterMap current, List<Map<ActorAddress, Move>> batches, Map<Integer, Integer> partCounts) {
+    Map<PlanQuotaCheck.Transfer, Double> shares = new HashMap<>();
+    for (Map<ActorAddress, Move> batch : batches) {
+      for (Move move : batch.values()) {
+        shares.put(
+            new PlanQuotaCheck.Transfer(move.originId(), move.destinationId()),
+            1.0 / partCounts.getOrDefault(move.originId(), 1));
+      }
+    }
+    return PlanQuotaCheck.checkTransfers(admin, current, shares);
   }
 
   private static CompletableFuture<?> moveBatch(

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Refuses a topology change whose moved readings would make their new nodes expire history. */
 final class PlanQuotaCheck {
+  record Transfer(int originId, int destinationId) {}
+
   private PlanQuotaCheck() {}
 
   /**
@@ -28,9 +30,26 @@ final class PlanQuotaCheck {
         || !hasLargeGain(plan)) {
       return CompletableFuture.completedFuture(true);
     }
-    ClusterMap map = plan.base().map();
+    Map<Transfer, Double> shares = new HashMap<>();
+    for (PartitionEdit edit : plan.edits().values()) {
+      for (PartitionEdit.Move move : edit.arrivals()) {
+        shares.merge(
+            new Transfer(move.peerId(), edit.partitionId()),
+            1.0 / Math.max(1, countSources(plan, move.peerId())),
+            (sum, share) -> Math.min(1, sum + share));
+      }
+    }
+    return checkTransfers(admin, plan.base().map(), shares);
+  }
+
+  /** {@code shares} are the parts of their origins' history that the transfers copy. */
+  static CompletableFuture<Boolean> checkTransfers(
+      AdminClient admin, ClusterMap map, Map<Transfer, Double> shares) {
     Set<String> nodeNames = new HashSet<>();
-    plan.edits().keySet().forEach(id -> nodeNames.addAll(listReplicas(map, id)));
+    for (Transfer transfer : shares.keySet()) {
+      nodeNames.addAll(listReplicas(map, transfer.originId()));
+      nodeNames.addAll(listReplicas(map, transfer.destinationId()));
+    }
     return QuotaForecast.collectForecast(
             admin,
             map,
@@ -38,11 +57,11 @@ final class PlanQuotaCheck {
         .thenApply(present -> {
           String deficits =
               present
-                  .withChanges(map, estimateBytes(plan, present))
+                  .withChanges(map, estimateBytes(shares, present))
                   .describeGrowthDeficits(present);
           if (!deficits.isEmpty()) {
             throw new IllegalArgumentException(
-                "the nodes have no room for the stored readings of the moved sources, so the change would expire their oldest history; nothing was changed:"
+                "the nodes have no room for the stored readings of the moved sources, so the change would expire their oldest history; no source has moved:"
                     + deficits
                     + QuotaForecast.REMEDY);
           }
@@ -70,21 +89,16 @@ final class PlanQuotaCheck {
     return excessGains.values().stream().anyMatch(gain -> gain > 0);
   }
 
-  /** Each moved source brings an equal share of its former partition, which keeps its own copy. */
-  private static Map<Integer, Long> estimateBytes(TopologyPlan plan, QuotaForecast present) {
+  /** An origin keeps its own copy of the moved readings. */
+  private static Map<Integer, Long> estimateBytes(
+      Map<Transfer, Double> shares, QuotaForecast present) {
     Map<Integer, Long> bytesByPartition = new HashMap<>();
-    for (PartitionEdit edit : plan.edits().values()) {
-      Map<Integer, Long> countsByOrigin = new HashMap<>();
-      edit.arrivals().forEach(move -> countsByOrigin.merge(move.peerId(), 1L, Long::sum));
-      long byteCount = present.getPartitionBytes(edit.partitionId());
-      for (Map.Entry<Integer, Long> origin : countsByOrigin.entrySet()) {
-        double share =
-            (double) origin.getValue()
-                / Math.max(origin.getValue(), countSources(plan, origin.getKey()));
-        byteCount += (long) (share * present.getPartitionBytes(origin.getKey()));
-      }
-      bytesByPartition.put(edit.partitionId(), byteCount);
-    }
+    shares.forEach((transfer, share) -> {
+      int id = transfer.destinationId();
+      long movedBytes = (long) (share * present.getPartitionBytes(transfer.originId()));
+      bytesByPartition.put(
+          id, bytesByPartition.getOrDefault(id, present.getPartitionBytes(id)) + movedBytes);
+    });
     return bytesByPartition;
   }
 

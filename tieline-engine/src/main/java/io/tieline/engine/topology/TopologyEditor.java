@@ -71,8 +71,8 @@ public final class TopologyEditor {
     probedPartitions = partitions.withAdmin(probingAdmin).withExtensions(MAX_EXTENSION_COUNT);
   }
 
-  /** Lets the changes go ahead although they expire history. Returns this object. */
-  TopologyEditor acceptExpiry() {
+  /** For a caller that has checked the quotas for all of its changes. Returns this object. */
+  TopologyEditor skipQuotaChecks() {
     checksQuotas = false;
     return this;
   }

@@ -3,9 +3,11 @@ package io.tieline.testkit.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.QuotaForecast;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -98,7 +100,7 @@ final class SiteMoveQuotaTest {
   }
 
   @Test
-  void aMoveOfMetersIsRefusedUntilTheirNewNodesHaveRoom() {
+  void aMoveOfMetersOrASplitIsRefusedUntilTheirNewNodesHaveRoom() {
     cluster.listNodes("b").forEach(SiteMoveQuotaTest::limitToPresentUse);
     for (int transformer = 0; transformer < 3; transformer++) {
       fixture.topology.draft.sites[transformer] = "b";
@@ -107,6 +109,11 @@ final class SiteMoveQuotaTest {
     assertThatThrownBy(fixture.topology::applyDraft)
         .hasMessageContaining("no room for the stored readings of the moved sources")
         .hasMessageContaining("node b-1: its replicas need");
+    PartitionSplitter splitter =
+        new PartitionSplitter(cluster.createAdminClient("b"), fixture.getMap(), _ -> {});
+    int partitionId = cluster.locatePartition(ActorAddress.parse("transformer/T4"));
+    assertThatThrownBy(() -> cluster.waitForResult(splitter.splitPartition(partitionId, 2)))
+        .hasMessageContaining("no room for the stored readings of the moved sources");
 
     cluster.listNodes("b").forEach(node -> getInventory(node).setMaxBytes(0));
     assertThat(fixture.topology.applyDraft().isEmpty()).isFalse();
