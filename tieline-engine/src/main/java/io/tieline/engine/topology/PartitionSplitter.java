@@ -127,7 +127,8 @@ public final class PartitionSplitter {
                       .thenCompose(ignored -> editor.readTopology(partCounts::containsKey))
                       .thenCompose(current ->
                           admin
-                              .computeInBackground(() -> planBatches(current, siteIndex, partCounts))
+                              .computeInBackground(
+                                  () -> planBatches(current, siteIndex, partCounts))
                               .thenCompose(batches ->
                                   checkQuotas(current.map(), batches, partCounts)
                                       .thenApply(ignored -> batches)));

@@ -223,7 +223,10 @@ final class HistoryTransferTest {
         .isLessThan(12_000);
 
     fixture.destroySite("a");
-    long completeUnixMs = cluster.waitForResult(fixture.startTakeover("a")).completeUnixMs();
+    SiteTakeover takeover =
+        new SiteTakeover(cluster.createAdminClient("c"), fixture.getMap(), "a", null);
+    long completeUnixMs =
+        cluster.waitForResult(takeover.acceptExpiry().takeOverSite()).completeUnixMs();
     fixture.waitUntilFresh(15_000);
     // A replay gets retries until the search for the missing segments has ended.
     runForSeconds(25);
