@@ -51,6 +51,7 @@ They were only the trigger: three mechanisms answered slowness with more work.
 
 The next run had these, a [larger heap](gc-pauses.md), and changes to links, feeds and elections; they were not measured apart. It had 0.66M refusals, and the median server had idle time again after 6 s.
 Its stale reads of regions added up to 3.4 s of all reads, against 23 s. `cold_start_ms` still said 53 s, because it reports the warm-up's last stale read, whatever its cause.
+In the run after that, on quieter hosts, regions were stale in **the first 7 s** and not later, with 69,000 refusals. `cold_start_ms`, which counts every view and acknowledgement, was 17.7 s.
 
 Each new map also cost every loop 8% of its time during moves, mostly for selecting the relays again for each partition. A map now keeps that result.
 
@@ -65,7 +66,7 @@ A node compiles about 9,500 methods and optimizes 3,000 after the load starts, a
 | 8 to 15 times the thresholds of tier 4 | +0.045; 0 | -0.075; -0.054 | The loop matters more |
 | No uncommon traps | -0.01; 0 | -0.046; -0.048 | `ApplyBenchmark` takes 530 ns per reading instead of 270. A limit of one trap per method costs up to 25% before any rare event |
 | Time slices of 0.5 ms for all other threads | The loop waits 0.02 less; 0 | | Too little |
-| `SCHED_IDLE` for the optimizer, and nice 5 for the first compiler | The loop waits 0.07 less; 0.01 | | See below |
+| `SCHED_IDLE` for the optimizer, and nice 5 for the first compiler | The loop waits 0.07 less; 0.01 | | In a later run, each alone saved only 0.017 and 0.009 of 0.19. An idle compiler can also delay a safepoint on a busy machine |
 
 On two local cores, the first compiler alone did not shorten the cold start, and its loop took 0.36 cores against 0.27 afterwards. Touching the generator's heap beforehand changed nothing either.
 

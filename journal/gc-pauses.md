@@ -32,6 +32,8 @@ On the 120 servers, a quarter of the nodes each ran one variant of a touched hea
 | `MaxTenuringThreshold=0` | -30% |
 | One collector thread | +31% |
 
+With a young generation of 100 MB, a later run gave `MaxTenuringThreshold=0` only -10%, which is within its noise. It was not measured at capacity, and stays off.
+
 ## Decision
 
 `bin/tieline` starts a node with 512 MiB, of which 20% is young, and `HeapPrefaulter` touches the pages in the background once the node listens.
