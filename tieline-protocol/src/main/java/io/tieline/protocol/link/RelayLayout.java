@@ -135,12 +135,21 @@ public final class RelayLayout {
    * spread over all others.
    */
   static List<NodeInfo> selectByHash(List<NodeInfo> candidates, SiteMap site, int key) {
-    List<NodeInfo> nodes = new ArrayList<>(candidates);
-    nodes.sort(
+    Comparator<NodeInfo> order =
         Comparator.comparingLong(node ->
-            new SplittableRandom((long) key << Integer.SIZE ^ node.name().hashCode()).nextLong()));
+            new SplittableRandom((long) key << Integer.SIZE ^ node.name().hashCode()).nextLong());
+    List<NodeInfo> nodes = new ArrayList<>(candidates);
+    nodes.sort(order);
     nodes.addAll(site.nodes());
-    return selectNodes(nodes, 0);
+    List<NodeInfo> selected = selectNodes(nodes, 0);
+    // Nothing replaces a dead node that has no replicas, so the last route must lead elsewhere.
+    if (selected.stream().allMatch(node -> site.slowNodes().contains(node.name()))) {
+      site.nodes().stream()
+          .filter(node -> !site.slowNodes().contains(node.name()))
+          .min(order)
+          .ifPresent(node -> selected.set(selected.size() - 1, node));
+    }
+    return selected;
   }
 
   /** Returns the first nodes from {@code firstIndex} on that are in different racks. */

@@ -62,6 +62,38 @@ class DedicatedRelayTest {
   }
 
   @Test
+  void ownersRelayOnceEveryDedicatedRelayIsDead() {
+    startClients(4);
+    cluster.subscribe("b0", cluster.getRegion("b7"));
+    cluster.waitUntilCurrent(2 * SECOND);
+    List<String> relayNames = List.of("b15", "b16", "b17", "b18", "b19");
+    relayNames.forEach(name -> cluster.getNode(name).loop.crash(false));
+    cluster.runFor(SECOND);
+
+    cluster.setSlowNodes("b", relayNames);
+    regions.forEach(cluster::addEvent);
+    cluster.waitUntilCurrent(2 * SECOND);
+  }
+
+  @Test
+  void rowsThatAreNotUrgentShareAFrameEvery30Ms() {
+    cluster.subscribeAll("b0", regions);
+    cluster.startTraffic(regions, 20, () -> true);
+    cluster.runFor(SECOND);
+    List<String> senderNames = new ArrayList<>();
+    cluster.world.setFrameFilter((from, to, service, frame) -> {
+      if (to.getHost().equals("b0") && from.getHost().equals("b17")) {
+        senderNames.add(from.getHost());
+      }
+      return frame;
+    });
+    cluster.runFor(SECOND);
+
+    // Each of the relay's partitions commits 100 times. A frame also follows each of 10 credits.
+    assertThat(senderNames.size()).isBetween(30, 50);
+  }
+
+  @Test
   void lostPathMovesOnlyItsPartition() {
     cluster.subscribeAll("b0", regions);
     cluster.runFor(2 * SECOND);

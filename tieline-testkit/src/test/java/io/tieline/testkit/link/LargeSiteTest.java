@@ -30,7 +30,11 @@ final class LargeSiteTest {
             .collect(Collectors.toSet());
     grid.world.runFor(500 * MS);
 
+    grid.resetLags();
     checkFramesOfOwners(ownerNames);
+    // Two rounds and their commits. A relay that held back partials or regions would add up to 60
+    // ms.
+    assertThat(grid.getMeanWaitNs(LoadedGrid.Step.SUBSCRIBER)).isLessThan(32 * MS);
 
     List<SimulatedNode> relays =
         grid.cluster.listNodes().stream()

@@ -150,6 +150,12 @@ final class LinkTestCluster {
     mapListeners.forEach(Runnable::run);
   }
 
+  /** Changes the map as a catalog does once it has found nodes slow or dead. */
+  void setSlowNodes(String siteName, List<String> nodeNames) {
+    map = map.withSite(Objects.requireNonNull(map.findSite(siteName)).withSlowNodes(nodeNames));
+    mapListeners.forEach(Runnable::run);
+  }
+
   void finishTopologyChange(String siteName) {
     SiteMap site = Objects.requireNonNull(map.findSite(siteName));
     map = map.withSite(site.withTopology(site.topologyVersion() + 1, true));

@@ -1,5 +1,7 @@
 package io.tieline.testkit.link;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.catalog.placement.PlacementLimits;
@@ -222,6 +224,12 @@ final class LoadedGrid {
     if (step == Step.SUBSCRIBER) {
       lags.recordValue(lagNs / 1_000);
     }
+  }
+
+  long getMeanWaitNs(Step step) {
+    Histogram histogram = Objects.requireNonNull(waits.get(step));
+    assertThat(histogram.getTotalCount()).as("markers at %s", step).isPositive();
+    return (long) (histogram.getMean() * 1_000);
   }
 
   void resetLags() {
