@@ -18,6 +18,8 @@ That took 1.9 s in the simulator without any CPU cost. Each reply of the first r
 
 The sample shows in which sites a substation has transformers, and that decides every link above them. If the application's result relinks a sampled transformer, or adds, removes or moves
 another view, the sample proves nothing, and all views are read as before. `ChangeCostTest` compares 120 random files with the whole topology; 110 were planned from a sample.
+A longer run on five other grids, with 750 files, agreed too. On a sixth, with `region_inputs=substations`, a region stayed where the whole file would have moved it: its site had none of
+its substations, only most of its meters, and then lost that majority. A sample counts no meters, and neither does the plan of a file that only moves meters. Links and values are not affected.
 
 | Simulated move of 4 transformers | 400 transformers, 12 partitions | 3,200 transformers, 18 partitions |
 |---|---|---|
