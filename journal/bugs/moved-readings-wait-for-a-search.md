@@ -6,6 +6,8 @@ A model found it in the storm on 120 virtual servers. No meter was frozen for ov
 Every gateway and HTTP node with a moved meter starts one in the same second. The run had no trace of those searches, so their share of the wait is not measured.
 
 **Fix.** The origin already names a feed's destinations. `SourceForwarder` asks their owners for the new handles, on the ingest connection, and ends the waiting look-ups of all streams. The search continues beside it.
+It also asks the feed's other partitions, if those are at most eight, because a dark meter reports again long after its move was announced.
+That case is the suspected cause of the few `feed_behind` reads that the next run had throughout the restoration.
 
 **Test.** `ForwardedSourceTest`, in which no search answers.
 

@@ -92,6 +92,10 @@ final class Feed implements PartitionQueue.TokenListener {
     }
   }
 
+  Set<PartitionQueue> getQueues() {
+    return tokens.keySet();
+  }
+
   private String createKey() {
     return FeedKey.createKey(name, FeedKey.createInstanceId(router.loop.getRandom()));
   }

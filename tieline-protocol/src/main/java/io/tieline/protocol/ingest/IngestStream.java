@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -254,6 +255,14 @@ public final class IngestStream {
    */
   String getFeedKey() {
     return requestFeedKey != null ? requestFeedKey : router.findFeedKey(feed);
+  }
+
+  /** Returns the partitions to which this stream's feed confirms. */
+  Set<PartitionQueue> getFeedQueues() {
+    if (streamFeed != null) {
+      return streamFeed.getQueues();
+    }
+    return requestFeed == null ? Set.of() : requestFeed.getQueues();
   }
 
   /** States that events were dropped, so the feed must start a new instance. */

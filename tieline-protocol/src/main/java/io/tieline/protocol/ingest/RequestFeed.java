@@ -118,6 +118,10 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     }
   }
 
+  Set<PartitionQueue> getQueues() {
+    return queues;
+  }
+
   /** Echoes the tokens that can be. Every event of the request must have been offered. */
   void confirmTokens() {
     stream.requestFeed = this;

@@ -4,16 +4,19 @@ import io.tieline.protocol.cluster.Directory;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds the sources that have left a partition, by asking the owners that its {@link
- * IngestMessage#FEED_MOVES} have named. That takes one round trip on an open connection.
+ * IngestMessage#FEED_MOVES} have named, and the others of the feed. That takes one round trip on an
+ * open connection.
  *
  * <p>It runs beside the {@link SourceLocator}'s search of all sites, which remains the general
  * case. During a change that search bypasses the id indexes, and can wait for seconds behind those
@@ -30,9 +33,14 @@ final class SourceForwarder {
   private static final int AGE_DIVISOR = 8;
 
   private static final int MAX_POLLED_ID_COUNT = 1_024;
+
+  /** Asking more of a feed's partitions would cost as much as the search. */
+  private static final int MAX_FEED_PARTITION_COUNT = 8;
+
   private static final long TIMEOUT_NS = 10_000_000_000L;
 
-  private record Departure(int source, PartitionQueue origin, long timeNs) {}
+  private record Departure(
+      int source, PartitionQueue origin, List<PartitionQueue> feedQueues, long timeNs) {}
 
   private final IngestRouter router;
   private final int typeIndex;
@@ -60,10 +68,18 @@ final class SourceForwarder {
     timer = router.loop.createTimer(() -> router.runBeforeRound(this::pollDestinations));
   }
 
-  /** Call this when {@code origin} has answered {@link EventResult#DEPARTED}. */
-  void addSource(int source, PartitionQueue origin) {
+  /**
+   * Call this when {@code origin} has answered {@link EventResult#DEPARTED}.
+   *
+   * @param feedQueues the partitions of the writer's feed. A source brings its feed along, so they
+   *     include the destination of one that was silent until long after its move
+   */
+  void addSource(int source, PartitionQueue origin, Collection<PartitionQueue> feedQueues) {
+    List<PartitionQueue> candidates =
+        feedQueues.size() <= MAX_FEED_PARTITION_COUNT ? List.copyOf(feedQueues) : List.of();
     lastDepartureNs = router.loop.getNowNs();
-    departuresById.put(sources.getId(source), new Departure(source, origin, lastDepartureNs));
+    departuresById.put(
+        sources.getId(source), new Departure(source, origin, candidates, lastDepartureNs));
     timer.scheduleBy(nextPollNs);
   }
 
@@ -93,25 +109,16 @@ final class SourceForwarder {
       epoch = verifier.getOutdatedRoutes().getEpoch();
       epochStartNs = nowNs;
     }
-    Map<PartitionQueue, List<String>> idsByOrigin = new LinkedHashMap<>();
-    departuresById.entrySet().stream()
-        .limit(MAX_POLLED_ID_COUNT)
-        .forEach(entry ->
-            idsByOrigin
-                .computeIfAbsent(entry.getValue().origin(), unused -> new ArrayList<>())
-                .add(entry.getKey()));
     long sentCount = 0;
-    for (Map.Entry<PartitionQueue, List<String>> entry : idsByOrigin.entrySet()) {
-      for (PartitionQueue destination : entry.getKey().listMoveDestinations()) {
-        NodeChannel channel = destination.route.findOpenChannel();
-        if (channel != null) {
-          sentCount += entry.getValue().size();
-          channel
-              .startMessage(IngestMessage.FIND_SOURCES, destination.partitionId)
-              .writeVarLong(typeIndex)
-              .writeVarLong(nowNs)
-              .writeList(entry.getValue(), WireWriter::writeString);
-        }
+    for (Map.Entry<PartitionQueue, Set<String>> entry : groupIdsByCandidate().entrySet()) {
+      NodeChannel channel = entry.getKey().route.findOpenChannel();
+      if (channel != null) {
+        sentCount += entry.getValue().size();
+        channel
+            .startMessage(IngestMessage.FIND_SOURCES, entry.getKey().partitionId)
+            .writeVarLong(typeIndex)
+            .writeVarLong(nowNs)
+            .writeList(entry.getValue(), WireWriter::writeString);
       }
     }
     nextPollNs =
@@ -121,6 +128,25 @@ final class SourceForwarder {
             + (nowNs - lastDepartureNs) / AGE_DIVISOR;
     timer.cancel();
     timer.scheduleBy(nextPollNs);
+  }
+
+  private Map<PartitionQueue, Set<String>> groupIdsByCandidate() {
+    Map<PartitionQueue, List<PartitionQueue>> destinationsByOrigin = new HashMap<>();
+    Map<PartitionQueue, Set<String>> idsByCandidate = new LinkedHashMap<>();
+    departuresById.entrySet().stream()
+        .limit(MAX_POLLED_ID_COUNT)
+        .forEach(entry -> {
+          PartitionQueue origin = entry.getValue().origin();
+          List<PartitionQueue> destinations =
+              destinationsByOrigin.computeIfAbsent(origin, PartitionQueue::listMoveDestinations);
+          Stream.concat(destinations.stream(), entry.getValue().feedQueues().stream())
+              .filter(candidate -> candidate != origin)
+              .forEach(candidate ->
+                  idsByCandidate
+                      .computeIfAbsent(candidate, unused -> new LinkedHashSet<>())
+                      .add(entry.getKey()));
+        });
+    return idsByCandidate;
   }
 
   /** Handles the rest of a {@link IngestMessage#FOUND_SOURCES}, after its type index. */

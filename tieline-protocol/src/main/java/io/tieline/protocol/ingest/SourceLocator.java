@@ -191,7 +191,7 @@ final class SourceLocator {
     long route = stream.sources.getRoute(source);
     stream.sources.setRoute(source, SourceTable.NO_ROUTE);
     if (reason == EventResult.DEPARTED) {
-      stream.verifier.forwarder.addSource(source, queue);
+      stream.verifier.forwarder.addSource(source, queue, stream.getFeedQueues());
     }
     Lookup lookup = getLookup(stream.sources.getId(source), moving || misroutedSources.get(source));
     if (!frozen) {

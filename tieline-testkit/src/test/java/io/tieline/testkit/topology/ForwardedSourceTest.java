@@ -55,7 +55,28 @@ final class ForwardedSourceTest {
     checkMove();
   }
 
+  @Test
+  void aSourceThatWasSilentDuringItsMoveIsFoundWithoutASearch() {
+    IngestStream stream = client.getIngestRouter().openStream(0, "gateway", false, this::onResult);
+    stream.offer(createReading(), 0);
+    moveWithoutSearches();
+    fixture.runForSeconds(10);
+
+    stream.offer(createReading(), 0);
+    fixture.world.runFor(300 * MS);
+
+    assertThat(lastSavedSequence).isEqualTo(2);
+  }
+
   private void checkMove() {
+    moveWithoutSearches();
+    long movedCount = sentCount;
+    fixture.world.runFor(600 * MS);
+
+    assertThat(lastSavedSequence).isGreaterThan(movedCount);
+  }
+
+  private void moveWithoutSearches() {
     fixture.runForSeconds(2);
     String clientHost = client.getLoop().getHost();
     fixture.world.setFrameFilter((from, to, service, frame) ->
@@ -66,10 +87,6 @@ final class ForwardedSourceTest {
             : frame);
 
     fixture.moveMeters(4);
-    long movedCount = sentCount;
-    fixture.world.runFor(600 * MS);
-
-    assertThat(lastSavedSequence).isGreaterThan(movedCount);
   }
 
   private void runPeriodically(Runnable task) {
