@@ -53,7 +53,7 @@ public final class Node {
    * In a large site a round holds few readings, and its frames are most of a node's work. See
    * journal/frames-at-scale.md.
    */
-  private static final long LARGE_SITE_ROUND_PERIOD_NS = Integer.getInteger("round", 2) * EventLoop.ROUND_PERIOD_NS;
+  private static final long LARGE_SITE_ROUND_PERIOD_NS = 2 * EventLoop.ROUND_PERIOD_NS;
 
   private final ControlServer controlServer;
   private final DetourRouter detourRouter;

@@ -90,7 +90,7 @@ final class NodeRoutes implements RoutePolicy {
     int width = (int) Math.ceil(Math.sqrt(nodes.size()));
     int selfIndex = site.findNodeIndex(self.name());
     int targetIndex = site.findNodeIndex(target);
-    if (Boolean.getBoolean("mesh") || !RelayLayout.isLarge(site)
+    if (!RelayLayout.isLarge(site)
         || selfIndex < 0
         || selfIndex % width == targetIndex % width
         || selfIndex / width == targetIndex / width) {

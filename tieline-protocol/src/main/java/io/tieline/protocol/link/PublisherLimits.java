@@ -24,7 +24,7 @@ record PublisherLimits(
     int maxWindowBytes) {
   static final PublisherLimits NODES =
       new PublisherLimits(
-          Integer.getInteger("nb", 1_000),
+          1_000,
           2_000,
           30_000_000L,
           20_000_000L,

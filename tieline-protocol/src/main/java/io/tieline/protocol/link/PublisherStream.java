@@ -36,7 +36,6 @@ final class PublisherStream {
     }
   }
 
-  static final long BULK = Long.getLong("bulk", 0) * 1_000_000;
   private static final int MAX_PROOFS_PER_ROW = 4;
 
   final StreamKind kind;
@@ -166,7 +165,7 @@ final class PublisherStream {
     long intervalNs =
         kind == StreamKind.BACKGROUND
             ? StreamKind.BACKGROUND_INTERVAL_NS
-            : kind != StreamKind.HIGH && BULK > 0 ? BULK : publisher.getSweepIntervalNs();
+            : publisher.getSweepIntervalNs();
     // Aligned sweeps send every subscriber the same versions, so they share the base of deltas.
     nextSweepNs = intervalNs == 0 ? 0 : (publisher.loop.getNowNs() / intervalNs + 1) * intervalNs;
     // Proofs travel with every sweep of rows, unless they would far outnumber them.

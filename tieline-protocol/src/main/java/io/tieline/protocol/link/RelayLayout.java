@@ -65,7 +65,7 @@ public final class RelayLayout {
 
   /** Returns the dedicated relays of {@code site}, or an empty list if all of its nodes relay. */
   public static List<NodeInfo> listDedicatedRelays(ClusterMap map, SiteMap site) {
-    return isLarge(site) && !Boolean.getBoolean("noded")
+    return isLarge(site)
         ? getResults(map, site)
             .dedicatedRelaysBySite
             .computeIfAbsent(site.getIndex(), index -> selectDedicatedRelays(map, site))
