@@ -28,6 +28,7 @@ final class OwnerCopier {
   private final CheckpointClient client;
   private final StoredCopy stored;
   private final PacedDownloader downloader;
+  private final Runnable checkRequester;
   private long lastCaptureNs = NEVER_NS;
   private long lastAttemptNs;
   private long lastDurationNs;
@@ -43,8 +44,14 @@ final class OwnerCopier {
   /** The partitions that had no reachable owner for the last copy. */
   private List<Integer> omittedPartitionIds = List.of();
 
+  /** {@code checkRequester} must cause a call of {@link #startCopyIfDue} soon. */
   OwnerCopier(
-      AdminClient admin, CheckpointClient client, CheckpointStore store, StoredCopy stored) {
+      AdminClient admin,
+      CheckpointClient client,
+      CheckpointStore store,
+      StoredCopy stored,
+      Runnable checkRequester) {
+    this.checkRequester = checkRequester;
     this.admin = admin;
     this.client = client;
     this.stored = stored;
@@ -136,6 +143,7 @@ final class OwnerCopier {
           resumeNs = loop.getNowNs() + RESUME_DELAY_NS;
         }
         expireInterval();
+        checkRequester.run();
       }
     });
   }
@@ -185,6 +193,7 @@ final class OwnerCopier {
                 "the partitions "
                     + omittedPartitionIds
                     + " have no reachable owner, so the copy may lack their last events");
+            checkRequester.run();
           }
         });
   }

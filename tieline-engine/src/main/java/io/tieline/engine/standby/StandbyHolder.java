@@ -95,7 +95,7 @@ final class StandbyHolder {
         new StandbyHistory(
             admin, directory, historyService, siteIndex, new PacedDownloader(admin, client, store));
     stored = new StoredCopy(admin, disk, directory, store, history, siteIndex, hasFile);
-    ownerCopier = new OwnerCopier(admin, client, store, stored);
+    ownerCopier = new OwnerCopier(admin, client, store, stored, this::requestCheck);
     peerDownloader = new PacedDownloader(admin, client, store);
     creationNs = loop.getNowNs();
     timeoutExtensionEndNs = creationNs;
@@ -130,6 +130,12 @@ final class StandbyHolder {
   void refreshCopy() {
     if (!checking && !isCopying()) {
       ownerCopier.expireInterval();
+      timer.scheduleBy(loop.getNowNs());
+    }
+  }
+
+  private void requestCheck() {
+    if (!checking) {
       timer.scheduleBy(loop.getNowNs());
     }
   }
