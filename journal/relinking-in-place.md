@@ -38,7 +38,8 @@ All are simulated. The first three rows move 50 of 40,000 transformers, half of 
 | Bytes of all edits | 3.2 MB | 53 KB |
 | Steps of all activations, moving 2 of a partition's 1,900 transformers | 3.5M | 1.9M |
 
-Of the 1.9M steps, 1.2M publish a follower's views, which it had deferred since its last snapshot. The releases took another 1.7M, to find the frozen sources among all; a set now holds those.
+Of the 1.9M steps, 1.2M publish a follower's views, which it had deferred since its last snapshot. The seal now does that in a task of its own,
+which also brings a split's activation below the limit of `LoopTaskWorkTest`. The releases took another 1.7M, to find the frozen sources among all; a set now holds those.
 
 **Wrong guess.** The rebuild was expected to cause stale reads by itself, through lost proofs and joining feeds. Without CPU cost it caused none: in six seeds of `MovingGrid`, the stale reads
 and the regions' highest ages were the same before and after, within 2 reads and 30 ms. In recordings of four of the 120 servers, the activations took 1% of the event loops' samples during changes.

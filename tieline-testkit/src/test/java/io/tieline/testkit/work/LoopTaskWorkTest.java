@@ -16,7 +16,7 @@ import org.junit.jupiter.api.TestFactory;
 @Tag("slow")
 class LoopTaskWorkTest {
   /** The phases that still have a long task. The README lists the issue. */
-  private static final Set<String> KNOWN_FAILURES = Set.of("restart", "split");
+  private static final Set<String> KNOWN_FAILURES = Set.of("restart");
 
   @TestFactory
   @SuppressWarnings("unchecked")

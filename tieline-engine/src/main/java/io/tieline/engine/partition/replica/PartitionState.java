@@ -2,6 +2,7 @@ package io.tieline.engine.partition.replica;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
+import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.change.TopologyQuery;
@@ -209,6 +210,10 @@ public final class PartitionState {
         }
       } catch (MalformedDataException | IllegalArgumentException exception) {
         return REFUSAL_PREFIX + exception.getMessage();
+      }
+      if (graph != null && change.getStatus().phase() == ChangeStatus.Phase.SEALED) {
+        // A follower defers all publishing, which would otherwise lengthen the activation's task.
+        graph.publishViews();
       }
     } else if (graph != null && RuleBook.isEvent(type)) {
       rules.applyEvent(type, index, graph.getVersion(index), input, graph);
