@@ -1,6 +1,8 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.runtime.Timer;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -51,6 +53,19 @@ final class FeedCloser implements PartitionQueue.TokenListener {
     if (feed.equals(key)) {
       queues.remove(queue);
     }
+  }
+
+  /**
+   * An exported state can still name the feed after the origin has closed it. So both ends of a
+   * move are asked for as long as they report it.
+   */
+  @Override
+  public void onMove(PartitionQueue queue, List<Integer> destinationIds) {
+    queues.add(queue);
+    ClusterMap map = router.directory.getMap();
+    destinationIds.stream()
+        .filter(id -> map != null && map.findPartition(id) != null)
+        .forEach(id -> queues.add(router.getQueue(id)));
   }
 
   /**

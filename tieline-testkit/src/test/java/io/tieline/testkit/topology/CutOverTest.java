@@ -3,9 +3,18 @@ package io.tieline.testkit.topology;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.planning.TopologyPlan;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Views stay fresh and keep updating while transformers move as in the storm benchmark. */
@@ -72,6 +81,36 @@ final class CutOverTest {
 
     assertThat(grid.maxAgesMs.get("moved transformer")).as("%s", grid).isGreaterThan(1_000);
     assertThat(grid.maxFeedAgesMs.get("transformer")).as("%s", grid).isLessThan(400);
+  }
+
+  @Test
+  void anUnnamedWriterThatClosesAfterItsMetersExportLeavesNoFeed() {
+    TopologyFixture fixture = new TopologyFixture(1, Map.of(), false);
+    fixture.checksCounts = false;
+    fixture.getGateway("b").stop();
+    SimulatedClient client = fixture.cluster.addClient("b");
+    fixture.world.runFor(500 * MS);
+    IngestStream stream =
+        client.getIngestRouter().openStream(0, FeedToken.UNNAMED_FEED, false, (_, _) -> {});
+    EventBuffer events = new EventBuffer(3);
+    events.addEvent("M12", 0, 1_000, 1_000, MeterGateway.createFields(12), 0);
+    stream.offer(events, 0);
+    fixture.world.runFor(500 * MS);
+    assertThat(fixture.getFreshness("a", "meter/M12").feedAgeMs()).isNotNegative();
+    int originId = fixture.cluster.locatePartition(ActorAddress.parse("meter/M12"));
+    fixture.draft.sites[4] = "c";
+    fixture.cluster.listNodes("a").forEach(node -> node.getDisk().setSyncLatency(80 * MS, 80 * MS));
+    TopologyEditor editor = fixture.createEditor("a");
+    TopologyPlan plan = fixture.planDraft(editor);
+    CompletableFuture<?> change = editor.applyPlan(plan);
+    fixture.waitForPhase(plan, originId, Phase.SEALED);
+
+    stream.close();
+    fixture.cluster.waitForResult(change);
+    fixture.world.runFor(3_000 * MS);
+
+    assertThat(fixture.getFreshness("a", "meter/M12").reason()).isNull();
+    assertThat(fixture.getFreshness("a", "meter/M12").feedAgeMs()).isEqualTo(Freshness.UNKNOWN);
   }
 
   /** The last row of such a transformer at its origin is no row of the new topology. */
