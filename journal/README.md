@@ -105,6 +105,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Everyday check](everyday-check.md) | Slow nodes, racks and cut pairs in both checkers, and each of their runs |
 | | [Checking the rebuilt data path](rebuild-check.md) | New checks, what they found, and each decision on an oracle |
 | | [Checking the changed tests](changed-test-check.md) | A verdict on each widened bound and changed test, with planted bugs |
+| | [Tests changed for the storm](storm-changed-tests.md) | A second reading of each changed test, fixture and simulated fault |
 | | [An independent record](independent-record.md) | Stored readings, the event log and inhibits on real processes, and the final runs of 0.3.0 |
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
