@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The path of new connections to one other site. A detour starts when the site is unreachable while
- * a transit site offers it, and ends once the direct path has worked for 10 s.
+ * a transit site offers it, and ends once the direct path has worked for 10 s, or no site offers
+ * it.
  */
 final class SiteRoute {
   private static final long RETURN_DELAY_NS = 10_000_000_000L;
@@ -23,12 +24,19 @@ final class SiteRoute {
    */
   private static final long MIN_OFFER_DURATION_NS = 700_000_000L;
 
+  /**
+   * A partition of the network starts a detour through a site whose offer is outdated. It must not
+   * resume after the heal. A failed transit node is replaced in less than this time.
+   */
+  private static final long MAX_OFFER_GAP_NS = 2_000_000_000L;
+
   private final EventLoop loop;
   private final String siteName;
   private final SiteMonitor monitor;
   private final Set<RoutedConnection> connections = new LinkedHashSet<>();
   private @Nullable NodeInfo transit;
   private long offerStartNs;
+  private long lastOfferNs;
   private boolean detoured;
 
   SiteRoute(EventLoop loop, String siteName) {
@@ -80,6 +88,8 @@ final class SiteRoute {
     NodeInfo bestTransit = transits.isEmpty() ? null : transits.getFirst();
     if (transit == null) {
       offerStartNs = loop.getNowNs();
+    } else {
+      lastOfferNs = loop.getNowNs();
     }
     transit = bestTransit;
     if (bestTransit != null && monitor.isUnreachable()) {
@@ -95,6 +105,9 @@ final class SiteRoute {
     } else if (detoured && monitor.getHealthyDurationNs() >= RETURN_DELAY_NS) {
       detoured = false;
       loop.getLog().logInfo("returning to the direct path to site " + siteName);
+    } else if (detoured && loop.getNowNs() - lastOfferNs >= MAX_OFFER_GAP_NS) {
+      detoured = false;
+      loop.getLog().logInfo("ending the detour to site " + siteName + ", which no site offers");
     }
     for (RoutedConnection connection : List.copyOf(connections)) {
       if (isObsolete(connection, transits)) {

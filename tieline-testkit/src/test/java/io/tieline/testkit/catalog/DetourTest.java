@@ -182,6 +182,17 @@ final class DetourTest {
     assertThat(grid.world.runUntil(() -> countDetours() > 0, 3 * SECOND)).isFalse();
   }
 
+  @Test
+  void detourThatLostItsTransitsIsNotResumedAfterTheHeal() {
+    blockDirection(HOME, REMOTE);
+    grid.cluster.waitUntil("a detour starts", 2 * SECOND, () -> countDetours() > 0);
+    grid.cluster.getNetwork().isolate(HOME, "site-b");
+    grid.world.runFor(5 * SECOND);
+    grid.cluster.getNetwork().heal();
+    assertThat(grid.world.runUntil(() -> countDetours() > 0, 3 * SECOND)).isFalse();
+    checkFreshness(SECOND);
+  }
+
   private void blockDirection(String senderSite, String receiverSite) {
     grid.cluster
         .getNetwork()
