@@ -76,6 +76,14 @@ This time the two variants alternated between ten pauses of one run of `bench fa
 | Slow start | 162, 188, 233, 241, 247, 313, 363, 388, 412, 482 | 280 | 2 of 5 |
 | One round | 64, 97, 105, 164, 166, 168, 228, 389 | 165 | 1 of 5, the run's first |
 
+With every change, three runs of that `bench crash` command were correct. **Two still had stale reads.** The first ran while other work saturated the host, and had a median lag of 112 ms instead of 25.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Stale reads, of about 30,000 | 680 | 0 | 102 |
+| Highest lag, ms | 749 | 464 | 545 |
+| Write pause, ms | 891 | 482 | 560 |
+
 ## Placement
 
 - **Replicas on all servers of a site:** not built. The servers without replicas became the [dedicated relays](frames-at-scale.md), and a replica costs a loop about 0.13 cores even without a partition of its own.
@@ -87,7 +95,10 @@ This time the two variants alternated between ten pauses of one run of `bench fa
 In the storm on 1f62c06e, regions were stale twice, for at most 340 ms. One was the needless election of an owner with two partitions, and the other a power loss in the restoration, with a lag of 1,032 ms.
 Each contained a remark pause of the collector, of 107 and 83 ms. In the two other power losses of owners the lag stayed under 500 ms. A new owner also compiles code: 0.4 cores for several seconds.
 
+In a further storm one server was slowed on purpose. It was deposed at second 8, when 20 reads of regions were stale. Its lightly loaded loop then waited too little to count as slow, so ownership returned at second 31, and left for good at 58.
+
 A feed that does not confirm within 600 ms of the former owner's last entry, or 300 ms of the takeover, is lost. An HTTP gateway that posts every 200 ms needs two posts for that.
+A later deadline would turn a region stale that the loss only degrades, so it was left alone.
 
 ## The standby's deltas
 
