@@ -83,3 +83,6 @@ The steps of the last run, as the median and the highest time since the coordina
 
 **What stands in the way.** A meter is frozen for about 0.7 s, of which five crossings between sites take up to 0.2 s. Each of the other steps waits for the slowest of about 20 to 60 busy owners.
 States still travel through the coordinator; sending them directly would save one crossing. Each change also gives every node three new maps of each site.
+
+In one more run, two sites were cut off for 15 s, and the change that met the cut finished 7 s after the heal. During a cut, the command reads all reachable meters before it learns that
+its file needs the other sites, and that attempt took 13 s. The other 23 changes took 1.5 to 4.0 s.
