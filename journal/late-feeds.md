@@ -6,12 +6,15 @@ Gateways got 17.6M refusals, owners refused 45M readings, and single readings we
 Each run below is a single one, and includes the changes that others made to moves, links and placement. **No change was timed alone**: the shared machine's hosts took up to a third of its CPU,
 so two local runs of one build differed more than any change. The gains of single changes are counts from the simulator.
 
-| The storm on 120 virtual servers | a30f8786 | 3070c870, with the first four changes below |
-|---|---|---|
-| Stale reads with `feed_behind` | 6.7M | 1.4M |
-| Refused readings | 17.6M | 0.8M |
-| Longest acknowledgement | 62 s | 27 s |
-| Backlog: all but 1% saved by second | 101 | 93 |
+| The storm on 120 virtual servers | a30f8786 | 3070c870, with the first four changes below | 1f62c06e, with all of them |
+|---|---|---|---|
+| Stale reads with `feed_behind` | 6.7M | 1.4M | 30,000 |
+| Refused readings | 17.6M | 0.8M | 15,000 |
+| Longest acknowledgement | 62 s | 27 s | 2.4 s |
+| Backlog saved by second | 101 (99%) | 93 (99%) | 94 (all) |
+
+1f62c06e still missed both targets: 0.07% of its reads were stale, and lag p99 was 595 ms. A few feeds fell behind at each topology change, with acknowledgements of 0.9 to 1.5 s, and in the restoration.
+It did not yet forward meters that were silent during their move to their feed's other partitions.
 
 ## What sustained it
 
@@ -61,11 +64,11 @@ The floor is 50,000 readings a second. A server of the storm needs about 10,000,
 
 ## What stands in the way
 
-A server that gets 0.4 cores and owns two partitions takes over a second per batch during the restoration, whatever it refuses. Ingest has about a third of its loop's samples, and most of that is applying.
+In the run of 3070c870, a server that got 0.4 cores and owned two partitions took over a second per batch during the restoration, whatever it refused. Ingest had about a third of its loop's samples, and most of that was applying.
 An HTTP feed is behind once its replies take about 450 ms, since it has two connections and passes each token one request later.
 
 ## Wrong guesses
 
 - That look-ups took too much CPU. The search thread had 5% as many samples as the loop; it was the waiting between steps.
-- That the long acknowledgements of moved meters were imports. No owner logged a current reading that waited for history.
+- That the long acknowledgements of moved meters were imports. With 3070c870, no owner logged a current reading that waited for history. With 1f62c06e a few did, 1 to 15 per log line.
 - That slow commands had a cause of their own. The 47 latest were adjacent in the transformers' order, and ended when the slowest server lost its two partitions.
