@@ -41,6 +41,9 @@ The longest time without a new version of a region, simulated, with the barrier 
 | No fault | 120 ms | 40 to 50 ms |
 | One site activates 400 ms late | 430 ms | Below 90 ms |
 
+A test outside the repository moved transformers four times for each of 240 seeds, with stalled disks, power losses, isolated sites and long delays from the freeze to the
+activation. `TopologyFixture` checked every update's meters and age, and found no violation.
+
 On 120 virtual servers, `topology_changing` of regions fell from 137,904 reads to 0 between two runs. Other changes lay between them, so that is not this one's gain alone.
 
 ## What stands in the way
@@ -48,7 +51,7 @@ On 120 virtual servers, `topology_changing` of regions fell from 137,904 reads t
 - **A region's age still grows from a departure until the arrival.** The moving meters' readings wait, and only their owner can count them as unreachable. An activation that is
   about 0.8 s late therefore makes the region stale.
 - **`region_local`, `region_global` and substations are still withheld** for one proof's age, since their inputs change, and a transformer's rows take another path. In that run
-  they had 301 reads with `topology_changing`, all in one change that met two failovers. Summing parts would need the former substations' rows.
+  they had 301 reads with `topology_changing`, all in one change that met a failover. Summing parts would need the former substations' rows.
 - **A new owner proves nothing until every feed has confirmed or is lost**, at least 0.6 s after its predecessor's last entry. Readers' proofs expire at about 0.85 s. Both bursts of stale
   regions in that run coincided with a failover, and had the reason `feed_behind`. That one late gateway caused them is inferred. A shorter wait would lose HTTP feeds in ordinary failovers.
   It was shortened only for frozen sources, whose gateway has already answered: the region's highest age fell from 950 to 739 ms in the simulator.
