@@ -1,6 +1,6 @@
 # Tests changed for the storm
 
-**Problem.** The work on the storm changed existing tests, fixtures and the simulator. A second reader compared each change since f58794b3 with the former version.
+**Problem.** The work on the storm changed existing tests, fixtures and the simulator. A second reader compared each change from f58794b3 to b66b0050 with the former version.
 This was a reading of the differences. Only the one bug named below was planted. The reader wrote two of the changes: the first in `StalledChangeTest`, and that in `LoopTaskWorkTest`.
 
 No test was deleted or disabled, no passing test became an expected failure, and no oracle's bound was widened.
@@ -25,6 +25,8 @@ No test was deleted or disabled, no passing test became an expected failure, and
 | `SLOW_NODE` denies a node its cores in a quarter of the cases | It has the same exemptions as a slow network, and `RequestWriter` treats a stall as a pause. Slow networks are drawn a quarter less often, and those seeds replay differently |
 | `SimulatedDisk`, `SimulatedJobQueue` | Jobs may have several steps, and exports keep the latency of searches |
 | `bench storm` | The same reads count as stale, and the maxima are still reported. Percentiles and causes are new |
+| `.ci/check-planted-bugs` | Two bugs are planted at the same calls, which have moved or gained an argument |
+| `known-issues.txt` | `closed_writer_survives_move.py` must now pass |
 | Other fixtures and signatures | The defaults equal the former behavior |
 
 Three new expected failures, in `ForcedRecoveryTest`, `FormerEpochTest` and `RestartedSiteRuleTest`, reproduce known issues that had no test.
