@@ -230,7 +230,7 @@ public final class CheckpointClient {
 
   private CheckpointInfo readCheckpoint(WireReader reply, long requestNs) {
     CheckpointInfo checkpoint = CheckpointInfo.read(reply).withTerm(reply.readVarLong());
-    logTimesNsByGroup.put(checkpoint.groupId(), requestNs - reply.readVarLong() * 1_000_000);
+    logTimesNsByGroup.put(checkpoint.groupId(), requestNs - reply.readSignedVarLong() * 1_000_000);
     clockOffsetsMsByGroup.put(
         checkpoint.groupId(), reply.readLong() - Math.floorDiv(loop.getNowNs(), 1_000_000));
     return checkpoint;

@@ -209,6 +209,13 @@ final class CheckpointStore {
       return;
     }
     long pendingSeedId = request.readLong();
+    long arrivalNs = loop.getNowNs();
+    // The caller counts from its request, so the age must omit the time that the request spent
+    // here.
+    LongSupplier ageAtArrivalMs =
+        () ->
+            partitions.estimateCheckpointAgeMs(partitionId)
+                - (loop.getNowNs() - arrivalNs) / 1_000_000;
     Timer creation =
         loop.createTimer(() ->
             cache.runWhenWithinLimit(() ->
@@ -216,7 +223,7 @@ final class CheckpointStore {
                     partitionId,
                     copyId,
                     bytes -> partitions.writeCheckpoint(partitionId, pendingSeedId, bytes),
-                    () -> partitions.estimateCheckpointAgeMs(partitionId),
+                    ageAtArrivalMs,
                     reply)));
     CompletableFuture<Boolean> sealed = new CompletableFuture<>();
     var unused = sealed.thenRun(() -> creation.scheduleBy(loop.getNowNs()));
@@ -306,7 +313,6 @@ final class CheckpointStore {
     long term = findEntryTerm(partitionId, index);
     CheckpointLineage lineage = describeLineage(partitionId, index);
     long wallClockMs = getMedianWallClockMs(partitionId);
-    long captureNs = loop.getNowNs();
     return capture -> {
       int length = capture.getBytes().getLength();
       WireWriter bytes =
@@ -329,7 +335,7 @@ final class CheckpointStore {
                   lineage)
               .write(new WireWriter())
               .writeVarLong(term)
-              .writeVarLong(ageMs + (loop.getNowNs() - captureNs) / 1_000_000)
+              .writeSignedVarLong(ageMs)
               .writeLong(wallClockMs));
     };
   }
