@@ -20,7 +20,7 @@ class SimulationTest {
             List.of(workload),
             1,
             40,
-            2,
+            Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
             line -> {},
             result -> {
               if (result.failure() != null) {
