@@ -45,6 +45,7 @@ A test outside the repository moved transformers four times for each of 240 seed
 activation. `TopologyFixture` checked every update's meters and age, and found no violation.
 
 On 120 virtual servers, `topology_changing` of regions fell from 137,904 reads to 0 between two runs. Other changes lay between them, so that is not this one's gain alone.
+Of the last three runs, two had none, and one had 8,169, when a partition changed its owner at its activation ([storm-remaining-stalls.md](storm-remaining-stalls.md)).
 
 ## What stands in the way
 
