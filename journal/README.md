@@ -135,6 +135,18 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Undecidable commands](undecidable-commands.md) | Three limits of commands that no rule can decide |
 | | [Fix cost](fix-cost.md) | What the fixes after 0.3.0 cost |
 | | [Testing the fixes](testing-the-fixes.md) | The first fixes after 0.3.0 caused new bugs |
+| The storm | [Storm runs](storm-runs.md) | The storm on 120 servers after each group of changes |
+| | [Remaining stalls](storm-remaining-stalls.md) | What still makes the storm stale or late |
+| | [Change cost](change-cost.md) | Reading and locking only what a change concerns |
+| | [Relinking in place](relinking-in-place.md) | Editing a partition without a rebuild |
+| | [Moved routes](moved-routes.md) | Look-ups after a topology change |
+| | [Input handover](input-handover.md) | Regions through a cut-over |
+| | [Moving feeds](moving-feeds.md) | Feeds and subscribers of moving meters |
+| | [Late feeds](late-feeds.md) | Backlogs, look-ups and refusals |
+| | [Slow machines](slow-machines.md) | Moving ownership, and damping elections |
+| | [Frames at scale](frames-at-scale.md) | Dedicated relays, longer rounds, and the lag by hop |
+| | [GC pauses](gc-pauses.md) | The heap of a node on two cores |
+| | [Changed tests](storm-changed-tests.md) | A second reading of the tests that this work changed |
 
 ## Bugs
 
@@ -543,3 +555,30 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [power-hidden-by-energy-after-restart](bugs/power-hidden-by-energy-after-restart.md): After a counter restart, an energy reading hid the power reading that it overtook
 - [two-of-five-replicas-never-expire](bugs/two-of-five-replicas-never-expire.md): Two running replicas of five ignored their limit
 - [upgraded-segment-lists-resends-twice](bugs/upgraded-segment-lists-resends-twice.md): A segment that returned after an upgrade listed resends twice
+- [checkpoint-wait-counted-twice](bugs/checkpoint-wait-counted-twice.md): A site move advanced the owner time by its checkpoint's wait
+- [closed-writer-survived-move](bugs/closed-writer-survived-move.md): A writer that closed during its meter's move left a lost feed
+- [dead-dedicated-relays](bugs/dead-dedicated-relays.md): Dead dedicated relays were never replaced
+- [dead-entry-node-hid-pinned-views](bugs/dead-entry-node-hid-pinned-views.md): A new client got no pinned views during a cut, if its first node was dead
+- [detour-resumed-after-heal](bugs/detour-resumed-after-heal.md): A detour without a transit resumed after the heal
+- [fallback-searches-slow-cold-start](bugs/fallback-searches-slow-cold-start.md): Searches of the fallback rows took a quarter of a cold start's CPU
+- [followers-replay-for-holds](bugs/followers-replay-for-holds.md): Every follower applied the whole log while a rule held
+- [gained-history-expires-silently](bugs/gained-history-expires-silently.md): A drain, a move of meters or a takeover expired history without a message
+- [idle-connections-raised-frame-budget](bugs/idle-connections-raised-frame-budget.md): Idle connections raised the frame budget
+- [ingest-frames-wait-for-other-work](bugs/ingest-frames-wait-for-other-work.md): Ingest frames waited for seconds on a slow loop
+- [inhibit-lost-with-all-disks](bugs/inhibit-lost-with-all-disks.md): An inhibit is lost when all disks of a cluster return as old copies
+- [late-gateway-searches-all-partitions](bugs/late-gateway-searches-all-partitions.md): A late HTTP gateway searched all partitions in each request
+- [late-node-replaced-as-dead](bugs/late-node-replaced-as-dead.md): A node that only answered late was replaced
+- [late-proofs-caused-lookups](bugs/late-proofs-caused-lookups.md): Late proofs made every subscriber search the cluster
+- [links-saw-no-cpu-time](bugs/links-saw-no-cpu-time.md): A node's links never saw a busy loop
+- [lost-path-marked-whole-relay](bugs/lost-path-marked-whole-relay.md): One lost path moved all of a relay's partitions
+- [low-value-ends-lost-manual-shed](bugs/low-value-ends-lost-manual-shed.md): With `shed_effect_ms: 0`, a rule ended a manual shed that old disks had lost
+- [merged-baseline-lost-its-bounds](bugs/merged-baseline-lost-its-bounds.md): A merged baseline lost the earlier shed's reductions
+- [moved-readings-wait-for-a-search](bugs/moved-readings-wait-for-a-search.md): The readings of moved meters waited for seconds after the move
+- [moved-view-shed-by-two-rules](bugs/moved-view-shed-by-two-rules.md): Two wildcard rules shed one moved transformer
+- [no-data-code-blocks-commands](bugs/no-data-code-blocks-commands.md): A no-data code kept a shed for ever, and blocked rules on the voltage
+- [redials-overload-slow-nodes](bugs/redials-overload-slow-nodes.md): Redials kept slow nodes overloaded
+- [replayed-relinking-counted-twice](bugs/replayed-relinking-counted-twice.md): A replayed relinking counted a transformer twice
+- [review-4-call-to-dead-owner](bugs/review-4-call-to-dead-owner.md): A call to a dead owner waited 2 s, up to three times
+- [slow-machine-keeps-its-work](bugs/slow-machine-keeps-its-work.md): A machine without CPU kept its partitions, and its replica set elected again and again
+- [standby-lag-after-a-short-cut](bugs/standby-lag-after-a-short-cut.md): A standby's lag passed 15 s after a cut of 3.5 s
+- [unknown-meter-lost-at-broker](bugs/unknown-meter-lost-at-broker.md): A source acknowledged the readings of a meter that was not in the topology yet

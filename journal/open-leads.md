@@ -23,3 +23,12 @@ From the developers' reading:
 - A reading that a source's full buffer has refused can still reach a meter that was added again. With two sites down, deferred readings can wait for both.
 - After an application's rollback, a merge of conflicting topology changes and the sources' detection of known zeros use a refused setting's default.
 - A step back of the wall clock during the Kafka source's `describeTopic` or `readGroupOffsets` can delay that call.
+
+## From the work on the storm
+
+- The same few transformers get their sheds 4 to 7 s after the hold in [every storm](storm-runs.md#why-the-last-were-last). Whether they move during their hold was not checked.
+- On a machine with a load average near 100, one `bench steady` still had unacknowledged readings 120 s after its load had ended. Three runs on idle cores were correct.
+- On the same machine, one `verify cluster --tls` never became fresh: 37 of a substation's 120 meters were silent, although all their readings were counted. A repeat passed.
+- A `bench crash` before these changes logged one leaked Netty buffer of `SocketConnection.createOutbound`, in the client.
+- `CheckpointClient` and `RegisterExchange` still wait for the timeout of a cached owner that is dead.
+- A standby's simulated lag after a cut of 3.5 s reaches 14.8 s, against its limit of 15.
