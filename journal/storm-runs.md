@@ -80,7 +80,7 @@ One run each. All were exact.
 | 5, on 1f62c06e: two sites against two from second 65 to 80, three busy loops beside one server, and two power losses | 9.2%, nearly all in the network partition | 155 ms; 15 s | No lag over 1.24 s was unflagged. The links of 2,000 subscribers, about half of 40,000, were fresh within 2 s of the heal. The change that was cut ended 7 s after it. The webhook's receiver was on one side, so the other's commands came up to 23 s late |
 | 9: `lost_gateways`, without power losses | 0.03%, beside the expected ones | 149; 923 ms | The first change gave a lag of 2.4 s, flagged, while a generator was 0.8 s late |
 | 10: `blackout`, without power losses | 0.03% | 143; 329 ms | 8,356 sheds, p99 2.5 s, the latest 7.6 s |
-@TWICE@
+| 12: `--seconds 240`, which doubles the backlog to 180M readings, without power losses | 0.6% | 148; 795 ms | The backlog was saved as fast as it was offered, and all 48 changes finished. A region was stale for 6 s. A generator was up to 2 s late, and the servers' logs were not kept |
 
 ## The steady load
 
@@ -89,6 +89,6 @@ One run each. All were exact.
 | | Lag p50; p99, ms | Acknowledgement p50; p99, ms | Server cores |
 |---|---|---|---|
 | Run 3, 3070c870 | 134; 246 | 26; 66 | 23.7 |
-@STEADY@
+| Run 11, b66b0050 | 116; 306 | 24; 59 | 24.1 |
 
-In run 3 the median server was idle for 1.3 cores, but the hosts withheld over 0.67 cores from a tenth of them. A region's lag is that of the slowest of its partitions' owners and relays.
+**The p99 has not improved** on the 234 to 334 ms of 0.3.0, although the typical lag has. In run 3 the median server was idle for 1.3 cores, but the hosts withheld over 0.67 cores from a tenth of them. A region's lag is that of the slowest of its partitions' owners and relays.
