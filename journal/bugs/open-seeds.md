@@ -98,3 +98,12 @@ Five shared cores run about 1.3 seeds of all six workloads per second, so 20,000
 | `closed-loop` 11002061, 11002551 | The rules are not listed | The simulated operator kept its first map after all replicas had been replaced | Workload corrected |
 | `rolled-back-commands` 11001274 | One id names two commands | They differed only in the owner time, which a move converts and no receiver gets | Oracle corrected |
 | `site-loss` 11002422 | A salvage refuses a directory | A flipped bit in `cluster-map` | The operator now copies that file, as the error says |
+
+## After the work on the storm
+
+On 92b0d38b, 284 seeds from 1001 ran all eleven workloads, and two runs failed. Both seeds pass on f58794b3, where they take another course.
+
+| Workload and seed | How it shows | Cause | State |
+|---|---|---|---|
+| `site-loss` 1269 | `READING_NOT_STORED`: 21 readings of a meter are missing after a takeover, although they precede the printed time | The first holder got their segment at 11.3 s. The second crashed at 11.8 s without it, the site was destroyed at 12.5 s, and a bit of the only copy flipped at 14.2 s. The owner logs the lost segment, but the takeover's time does not allow for it | Open. No intact copy remained, and the oracle does not exempt that |
+| `rolled-back-commands` 1068 | `UNFLAGGED_FEED_LOSS` on a degraded view, just after a retired feed has returned | The feed was retired at 11.2 and 15.5 s, and its site rolled back to 12.5 s. The oracle keeps only the last retirement and discards it with the rollback, so it misses that the meters joined anew. The seed passes if it keeps that retirement | Open in the oracle |
