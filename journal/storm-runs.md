@@ -80,7 +80,12 @@ One run each. All were exact.
 | 5, on 1f62c06e: two sites against two from second 65 to 80, three busy loops beside one server, and two power losses | 9.2%, nearly all in the network partition | 155 ms; 15 s | No lag over 1.24 s was unflagged. The links of 2,000 subscribers, about half of 40,000, were fresh within 2 s of the heal. The change that was cut ended 7 s after it. The webhook's receiver was on one side, so the other's commands came up to 23 s late |
 | 9: `lost_gateways`, without power losses | 0.03%, beside the expected ones | 149; 923 ms | The first change gave a lag of 2.4 s, flagged, while a generator was 0.8 s late |
 | 10: `blackout`, without power losses | 0.03% | 143; 329 ms | 8,356 sheds, p99 2.5 s, the latest 7.6 s |
-| 12: `--seconds 240`, which doubles the backlog to 180M readings, without power losses | 0.6% | 148; 795 ms | The backlog was saved as fast as it was offered, and all 48 changes finished. A region was stale for 6 s. A generator was up to 2 s late, and the servers' logs were not kept |
+| 12: `--seconds 240`, which doubles the backlog to 180M readings, without power losses | 0.6% | 148; 795 ms | The backlog was saved as fast as it was offered, and all 48 changes finished. A region was stale for 6 s at the backlog's start, while a generator was up to 2 s late, and the servers' logs were not kept |
+
+## On one machine
+
+[Performance](../docs/performance.md#storm) has the half-size storm on 32 cores, which stays overloaded. Its 20 nodes are in sites of five, which get neither dedicated relays nor longer rounds, and its compilers take 3.6 cores.
+`bench steady` there, alternating three times on a quiet host, had a p99 of 111, 113 and 111 ms against 120, 110 and 114 ms for 0.3.0, with 5% more memory.
 
 ## The steady load
 
