@@ -583,3 +583,4 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [standby-lag-after-a-short-cut](bugs/standby-lag-after-a-short-cut.md): A standby's lag passed 15 s after a cut of 3.5 s
 - [unknown-meter-lost-at-broker](bugs/unknown-meter-lost-at-broker.md): A source acknowledged the readings of a meter that was not in the topology yet
 - [false-outages-in-overload](bugs/false-outages-in-overload.md): An overloaded cluster recorded outages of meters that had supply
+- [init-fails-at-first-timeout](bugs/init-fails-at-first-timeout.md): `cluster init` failed at one timeout

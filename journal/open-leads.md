@@ -32,3 +32,4 @@ From the developers' reading:
 - A `bench crash` before these changes logged one leaked Netty buffer of `SocketConnection.createOutbound`, in the client.
 - `CheckpointClient` and `RegisterExchange` still wait for the timeout of a cached owner that is dead.
 - A standby's simulated lag after a cut of 3.5 s reaches 14.8 s, against its limit of 15.
+- On a busy machine, a new cluster twice failed the set-up of a test in `test_ingest.py`. In the run that was read, the first reading of another site's meter got `retry`, and that set-up now resends it. Searching the writer's own site first may have made this likelier.

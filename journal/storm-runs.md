@@ -86,6 +86,8 @@ One run each. All were exact.
 
 [Performance](../docs/performance.md#storm) has the half-size storm on 32 cores, which stays overloaded. Its 20 nodes are in sites of five, which get neither dedicated relays nor longer rounds, and its compilers take 3.6 cores.
 `bench steady` there, alternating three times on a quiet host, had a p99 of 111, 113 and 111 ms against 120, 110 and 114 ms for 0.3.0, with 5% more memory.
+`bench crash --nodes-per-site 5 --rate 2500000 --sequences mixed` had 0 and 1,269 stale reads, with pauses of 414 and 1,032 ms; 0.3.0 had none in two runs, with 490 and 511 ms. So **it may have regressed**.
+The host starved a third run of each: 0.3.0 did not end within 170 s, and this version had 117,240 stale reads.
 
 ## The steady load
 

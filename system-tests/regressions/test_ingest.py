@@ -76,7 +76,8 @@ class IngestTest(ClusterTest):
 
     def test_moved_meter_is_saved_while_its_former_site_is_cut_off(self):
         self.start_cluster(("a", range(20)), ("b", range(20, 30)))
-        self.assertEqual(post_readings(self.url, [(20, 1, get_time_ms(), 1)])["errors"], [])
+        first_reading = (20, 1, get_time_ms(), 1)
+        self.wait_until(lambda: post_readings(self.url, [first_reading])["errors"], [])  # A cold node may answer `retry`.
         self.apply_topology(("a", range(21)), ("b", range(21, 30)))
         time.sleep(70)  # The route outlives the former owner's redirect.
         self.block_paths(["a"], ["b"])

@@ -90,6 +90,25 @@ final class ClusterInitializerTest {
   }
 
   @Test
+  void continuesAfterTheFirstMapHasTimedOut() {
+    GridFixture grid = new GridFixture(1, 1, 3, 12);
+    SimulatedNode firstNode = grid.cluster.listNodes().getFirst();
+    grid.cluster.getNetwork().setBaseConditions(PathConditions.withDelay(MS), PathConditions.LOCAL);
+    AdminClient admin = grid.cluster.createAdminClient(HOME);
+    SimulatedLoop loop = (SimulatedLoop) admin.getLoop();
+    CompletableFuture<ClusterMap> result =
+        new ClusterInitializer(admin, grid.createDefinition(), message -> {}).start();
+    grid.cluster.waitUntil("the map is sent", SECOND, () -> loop.getSentFrameCount() > 6);
+
+    firstNode.getLoop().pause();
+    grid.world.runFor(3 * SECOND);
+    firstNode.getLoop().resume();
+
+    grid.cluster.waitForResult(result);
+    checkLoaded(grid);
+  }
+
+  @Test
   void repeatsWithoutEffectAndRefusesOtherInput() {
     GridFixture grid = new GridFixture(2, 2, 3, 48);
     ClusterMap first = grid.cluster.waitForResult(startInitializer(grid, grid.createDefinition()));

@@ -94,18 +94,27 @@ public final class ClusterInitializer {
     List<NodeInfo> nodes = definition.nodes();
     // A map from an interrupted run may still be in flight, and only a second round sees it.
     return AdminClient.runForEach(nodes, node -> checkNode(node, () -> {}))
-        .thenCompose(ignored -> checkNodesTogether(MAX_CHECK_ROUND_COUNT))
-        .thenApply(this::checkHeaps)
-        .thenCompose(statuses ->
-            selectMap(statuses)
-                .thenCompose(map ->
-                    AdminClient.runForEach(map.getSites(), site -> loadSite(map, site, statuses))))
+        .thenCompose(ignored -> admin.retryStep("create the map", attempt -> checkAndSelectMap()))
+        .thenCompose(selection ->
+            AdminClient.runForEach(
+                selection.map().getSites(),
+                site -> loadSite(selection.map(), site, selection.statuses())))
         .thenCompose(ignored -> {
           progressListener.accept("waiting for " + nodes.size() + " nodes to become ready");
           return AdminClient.runForEach(nodes, admin::waitUntilReady);
         })
         .thenCompose(ignored ->
             admin.retryStep("read the map", attempt -> admin.getMap(nodes.getFirst().endpoint())));
+  }
+
+  private record MapSelection(ClusterMap map, List<NodeStatus> statuses) {}
+
+  /** A repeat starts with the checks, because an unanswered map may have reached its node. */
+  private CompletableFuture<MapSelection> checkAndSelectMap() {
+    return checkNodesTogether(MAX_CHECK_ROUND_COUNT)
+        .thenApply(this::checkHeaps)
+        .thenCompose(
+            statuses -> selectMap(statuses).thenApply(map -> new MapSelection(map, statuses)));
   }
 
   /**
