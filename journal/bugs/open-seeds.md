@@ -105,5 +105,5 @@ On 92b0d38b, 284 seeds from 1001 ran all eleven workloads, and two runs failed. 
 
 | Workload and seed | How it shows | Cause | State |
 |---|---|---|---|
-| `site-loss` 1269 | `READING_NOT_STORED`: 21 readings of a meter are missing after a takeover, although they precede the printed time | The first holder got their segment at 11.3 s. The second crashed at 11.8 s without it, the site was destroyed at 12.5 s, and a bit of the only copy flipped at 14.2 s. The owner logs the lost segment, but the takeover's time does not allow for it | Open. No intact copy remained, and the oracle does not exempt that |
+| `site-loss` 1269 | `READING_NOT_STORED`: 21 readings of a meter are missing after a takeover, although they precede the printed time | The first holder got their segment at 11.3 s. The second crashed at 11.8 s without it, the site was destroyed at 12.5 s, and a bit of the only copy flipped at 14.2 s. The owner logs the lost segment, but the takeover's time does not allow for it | [Fixed](takeover-time-ignores-damaged-segment.md) |
 | `rolled-back-commands` 1068 | `UNFLAGGED_FEED_LOSS` on a degraded view, just after a retired feed has returned | The feed was retired at 11.2 and 15.5 s, and its site rolled back to 12.5 s. The oracle keeps only the last retirement and discards it with the rollback, so it misses that the meters joined anew. The seed passes if it keeps that retirement | Open in the oracle |

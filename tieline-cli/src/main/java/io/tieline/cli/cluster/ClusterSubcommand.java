@@ -5,19 +5,14 @@ import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.admin.ConfirmationWait;
 import io.tieline.protocol.cluster.ClusterMap;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 
 /** Runs one operation in a session, then prints the cluster's status. */
 abstract class ClusterSubcommand extends SessionSubcommand {
-  @Spec CommandSpec command;
-
   /** Runs the operation, and returns the map after it. */
   abstract ClusterMap execute(AdminSession session) throws IOException, InterruptedException;
 
@@ -31,12 +26,6 @@ abstract class ClusterSubcommand extends SessionSubcommand {
     ClusterStatus status = session.runOperation(admin -> ClusterStatus.collect(admin, map));
     output.printResult(status, formatStatus(status));
     return getExitCode(status);
-  }
-
-  final void printProgress(String message) {
-    PrintWriter errorOutput = command.commandLine().getErr();
-    errorOutput.println(message);
-    errorOutput.flush();
   }
 
   /** Counts the nodes and the partitions of each application version. */

@@ -23,9 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** See docs/salvage.md. */
 @Command(
@@ -67,8 +65,6 @@ final class SalvageCommand extends SessionSubcommand {
       description =
           "Delete a deposed history although some of its readings are rejected or unreadable.")
   boolean releasesIncomplete;
-
-  @Spec CommandSpec command;
 
   @Override
   int runCommand(AdminSession session) throws IOException, InterruptedException {

@@ -2,13 +2,11 @@ package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
-import io.tieline.engine.history.HistoryAudit;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.PartitionVerifier;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.store.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -32,6 +30,7 @@ final class TakeOverSiteCommand extends SessionSubcommand {
       String hostSite,
       boolean confirmed,
       long completeUnixMs,
+      long copyUnixMs,
       List<String> unreachableSites,
       List<MissingHistory> missingHistory) {}
 
@@ -68,14 +67,17 @@ final class TakeOverSiteCommand extends SessionSubcommand {
           return confirmed ? takeover.takeOverSite() : takeover.describeTakeover();
         });
     List<SiteMap> sites = List.of(Objects.requireNonNull(outcome.map().findSite(siteName)));
+    SiteTakeover.Result audited =
+        confirmed || outcome.repeated() ? auditHistory(session, outcome, sites, backup) : outcome;
     Result result =
         new Result(
             siteName,
             outcome.hostSite(),
             confirmed || outcome.repeated(),
-            outcome.completeUnixMs(),
+            audited.completeUnixMs(),
+            audited.copyUnixMs(),
             outcome.unreachableSites(),
-            MissingHistory.summarizeSegments(findMissingSegments(session, outcome, sites, backup)));
+            MissingHistory.summarizeSegments(audited.missingSegments()));
     boolean unverified =
         confirmed
             && outcome.unreachableSites().isEmpty()
@@ -92,23 +94,19 @@ final class TakeOverSiteCommand extends SessionSubcommand {
     return !unverified && (backup == null || result.missingHistory().isEmpty()) ? 0 : 1;
   }
 
-  private List<Segment> findMissingSegments(
+  private SiteTakeover.Result auditHistory(
       AdminSession session,
       SiteTakeover.Result outcome,
       List<SiteMap> sites,
       @Nullable Backup backup)
       throws IOException, InterruptedException {
-    ClusterMap map = outcome.map();
-    if (!confirmed && !outcome.repeated()) {
-      return backup == null
-          ? List.of()
-          : backup.findMissingSegments().stream()
-              .filter(segment -> sites.contains(map.getHomeSite(segment.groupId())))
-              .toList();
-    }
+    printProgress(
+        "site %s runs from its copy of %s; verifying its stored readings"
+            .formatted(siteName, Instant.ofEpochMilli(outcome.copyUnixMs())));
     return backup == null
-        ? session.runOperation(admin -> new HistoryAudit(admin, map).findMissingSegments(sites))
-        : RestoreCommand.findMissingSegments(session, map, sites, backup);
+        ? session.runOperation(admin -> SiteTakeover.auditHistory(admin, outcome))
+        : outcome.withMissingSegments(
+            RestoreCommand.findMissingSegments(session, outcome.map(), sites, backup));
   }
 
   private String formatResult(Result result) {
@@ -123,14 +121,20 @@ final class TakeOverSiteCommand extends SessionSubcommand {
     lines.add(
         "Its copy is complete through "
             + Instant.ofEpochMilli(result.completeUnixMs())
-            + ". Later events and rule changes "
+            + (result.completeUnixMs() == result.copyUnixMs()
+                ? ". Later events and rule changes "
+                : ". The rows below, and all events and rule changes after "
+                    + Instant.ofEpochMilli(result.copyUnixMs())
+                    + ", ")
             + (result.confirmed() ? "are" : "would be")
-            + " lost: send the events from before that time again, as backfill, and apply the rules again.");
+            + " lost: send the events from before "
+            + Instant.ofEpochMilli(result.completeUnixMs())
+            + " on again, as backfill, and apply the rules again.");
     if (!result.missingHistory().isEmpty()) {
       lines.add(
-          "The copy also lacks these earlier rows"
+          "The copy lacks these rows"
               + (backupDirectory == null ? "" : ", or they exceed the nodes' max_history_bytes")
-              + ". 'cluster salvage --data-directory' brings them from a former node:"
+              + ". 'cluster salvage --data-directory' brings them from a former node. Otherwise events in their range get 'retry' until you run 'cluster acknowledge-loss':"
               + MissingHistory.formatLines(result.missingHistory()));
     }
     if (!result.unreachableSites().isEmpty()) {

@@ -3,6 +3,7 @@ package io.tieline.engine.history;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
@@ -13,9 +14,12 @@ import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Segment;
 import io.tieline.store.file.SegmentFiles;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Compares the owners' catalogs with the files that a site's nodes have. */
@@ -26,7 +30,13 @@ public final class HistoryAudit {
   /** The request is a list of segments. The reply is the ids of those that the node has. */
   private static final String FIND_METHOD = "history.find";
 
+  /** The same, but the node first verifies the checksums of its files. */
+  private static final String VERIFY_METHOD = "history.find-verified";
+
   private static final int LANE_COUNT = 16;
+
+  /** One request verifies this much, or one larger segment. */
+  private static final int MAX_VERIFIED_BYTES = 32 << 20;
 
   /**
    * @param absentSegments the listed segments that the owner lacks, even if it has no room for them
@@ -107,13 +117,86 @@ public final class HistoryAudit {
                 .toList());
   }
 
-  /** Returns the ids of those of {@code segments} of which {@code node} has an intact copy. */
+  /**
+   * Makes the nodes of {@code site} read their copies of each listed segment until one is intact,
+   * so that {@link #findMissingSegments} takes no corrupt file for a copy.
+   */
+  public CompletableFuture<Boolean> verifySegments(SiteMap site) {
+    return AdminClient.runInLanes(
+        site.partitions().iterator(),
+        LANE_COUNT,
+        partition ->
+            // The report shows that a replica has the catalog.
+            readOwnerReport(partition.id())
+                .thenCompose(ignored ->
+                    AdminClient.collectResults(
+                        site.nodes(),
+                        node -> HistoryCapacity.readCatalog(admin, node, partition.id())))
+                .thenCompose(catalogs -> {
+                  Set<Segment> segments = new LinkedHashSet<>();
+                  catalogs.forEach(catalog -> segments.addAll(catalog.segments()));
+                  return verifyAtNodes(site.nodes(), segments);
+                }));
+  }
+
+  private CompletableFuture<Boolean> verifyAtNodes(List<NodeInfo> nodes, Set<Segment> segments) {
+    return AdminClient.collectResults(
+            nodes,
+            node ->
+                findSegmentIds(admin, node.endpoint(), List.copyOf(segments))
+                    .thenApply(ids -> Map.entry(node.endpoint(), ids)))
+        .thenCompose(idsByNode ->
+            AdminClient.runInLanes(
+                idsByNode.iterator(),
+                1,
+                entry -> omitVerifiedSegments(entry.getKey(), entry.getValue(), segments)));
+  }
+
+  /**
+   * Removes those of {@code segments} that are among {@code ids} and intact on {@code node}. A node
+   * that stops answering verifies no further ones.
+   */
+  private CompletableFuture<Boolean> omitVerifiedSegments(
+      Endpoint node, Set<Long> ids, Set<Segment> segments) {
+    List<List<Segment>> batches = new ArrayList<>();
+    long batchBytes = 0;
+    for (Segment segment : segments.stream().filter(item -> ids.contains(item.id())).toList()) {
+      if (batches.isEmpty() || batchBytes + segment.byteCount() > MAX_VERIFIED_BYTES) {
+        batches.add(new ArrayList<>());
+        batchBytes = 0;
+      }
+      batches.getLast().add(segment);
+      batchBytes += segment.byteCount();
+    }
+    return AdminClient.runInLanes(
+            batches.iterator(),
+            1,
+            batch ->
+                admin
+                    .retryStep(
+                        "verify the segments of " + node,
+                        attempt ->
+                            requestSegmentIds(
+                                admin, node, VERIFY_METHOD, batch, MAX_VERIFIED_BYTES))
+                    .thenApply(intactIds ->
+                        segments.removeIf(segment -> intactIds.contains(segment.id()))))
+        .exceptionally(failure -> false);
+  }
+
+  /** Returns the ids of those of {@code segments} that {@code node} has, and takes for intact. */
   public static CompletableFuture<Set<Long>> findSegmentIds(
       AdminClient admin, Endpoint node, List<Segment> segments) {
+    return requestSegmentIds(admin, node, FIND_METHOD, segments, 0);
+  }
+
+  /** The timeout allows for a transfer of {@code readBytes}. */
+  private static CompletableFuture<Set<Long>> requestSegmentIds(
+      AdminClient admin, Endpoint node, String method, List<Segment> segments, int readBytes) {
     return admin.call(
         node,
-        FIND_METHOD,
+        method,
         new WireWriter().writeList(segments, (output, segment) -> segment.write(output)),
+        readBytes,
         reply -> Set.copyOf(reply.readList(WireReader::readLong)));
   }
 
@@ -151,15 +234,8 @@ public final class HistoryAudit {
 
   static void registerMethods(ControlServer server, HistoryService service) {
     SegmentFiles files = service.getFiles();
-    server.register(
-        FIND_METHOD,
-        Role.ADMIN,
-        (request, reply) -> {
-          List<Segment> segments = request.readList(Segment::read);
-          files.probeFiles(
-              segments,
-              () -> reply.onSuccess(writeIds(new WireWriter(), segments, files::hasFile)));
-        });
+    registerFindMethod(server, FIND_METHOD, files, files::probeFiles);
+    registerFindMethod(server, VERIFY_METHOD, files, files::verifyFiles);
     server.register(
         OWNER_METHOD,
         Role.ADMIN,
@@ -176,6 +252,22 @@ public final class HistoryAudit {
           files.probeFiles(
               history.getCommittedCatalog().segments(),
               () -> reply.onSuccess(encodeOwnerReport(history, files)));
+        });
+  }
+
+  private static void registerFindMethod(
+      ControlServer server,
+      String method,
+      SegmentFiles files,
+      BiConsumer<List<Segment>, Runnable> fileCheck) {
+    server.register(
+        method,
+        Role.ADMIN,
+        (request, reply) -> {
+          List<Segment> segments = request.readList(Segment::read);
+          fileCheck.accept(
+              segments,
+              () -> reply.onSuccess(writeIds(new WireWriter(), segments, files::hasFile)));
         });
   }
 

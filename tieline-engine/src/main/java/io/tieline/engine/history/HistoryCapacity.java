@@ -42,7 +42,9 @@ public record HistoryCapacity(NodeInfo node, long limitBytes, List<Usage> usages
     return new Usage(input.readVarInt(), input.readBoolean(), input.readVarLong());
   }
 
-  public CompletableFuture<SegmentCatalog> readCatalog(AdminClient admin, int partitionId) {
+  /** The result is empty if {@code node} has no replica of the partition. */
+  static CompletableFuture<SegmentCatalog> readCatalog(
+      AdminClient admin, NodeInfo node, int partitionId) {
     return admin.call(
         node.endpoint(),
         CATALOG_METHOD,

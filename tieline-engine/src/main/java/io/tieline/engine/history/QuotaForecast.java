@@ -218,8 +218,8 @@ public final class QuotaForecast {
             nodesByHostPartition.entrySet().iterator(),
             LANE_COUNT,
             entry ->
-                getCapacity(entry.getValue())
-                    .readCatalog(admin, entry.getKey())
+                HistoryCapacity.readCatalog(
+                        admin, getCapacity(entry.getValue()).node(), entry.getKey())
                     .thenAccept(catalog -> catalogs.put(entry.getKey(), catalog)))
         .thenApply(ignored -> listExcessSegments(partitions, fullNodes, catalogs));
   }

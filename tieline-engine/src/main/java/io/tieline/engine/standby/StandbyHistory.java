@@ -136,6 +136,17 @@ final class StandbyHistory {
     return missingBytes;
   }
 
+  /**
+   * Returns the segments of a partition that this node has neither as files nor as the inputs of a
+   * merge. It omits those that the site itself had lost.
+   */
+  List<Segment> listAbsentSegments(int partitionId) {
+    return catalogs.getOrDefault(partitionId, SegmentCatalog.EMPTY).segments().stream()
+        .filter(segment ->
+            !segment.lost() && !files.hasFile(segment) && findMergeInputs(segment).isEmpty())
+        .toList();
+  }
+
   boolean isMerging() {
     return merging;
   }

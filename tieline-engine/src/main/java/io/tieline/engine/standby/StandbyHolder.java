@@ -13,6 +13,7 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.Segment;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -110,6 +111,10 @@ final class StandbyHolder {
   /** Reads every file of the copy, and records which are damaged. */
   CompletableFuture<StandbyReport> verifyCopy() {
     return stored.verifyCopy().thenApply(ignored -> createReport());
+  }
+
+  List<Segment> listAbsentSegments(int partitionId) {
+    return history.listAbsentSegments(partitionId);
   }
 
   boolean isDiskCorrupting() {

@@ -10,7 +10,9 @@ import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
@@ -20,6 +22,7 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.Segment;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +49,9 @@ public final class StandbyService {
 
   /** Request: a site index, and a node that has a newer copy than the receiver. Reply: empty. */
   static final String OFFER_METHOD = "standby.offer";
+
+  /** Request: a partition id. Reply: the segments that the node's copy lists and lacks. */
+  private static final String ABSENT_SEGMENTS_METHOD = "standby.absent-segments";
 
   /** Outlasts a change of owner. */
   private static final long RETRY_TIMEOUT_NS = 1_000_000_000;
@@ -105,6 +111,27 @@ public final class StandbyService {
     server.register(PREPARE_METHOD, Role.ADMIN, this::handlePrepare);
     server.register(OFFER_METHOD, Role.NODE, this::handleOffer);
     server.register(StandbyReport.REFRESH_METHOD, Role.NODE, this::handleRefresh);
+    server.register(ABSENT_SEGMENTS_METHOD, Role.ADMIN, this::handleAbsentSegments);
+  }
+
+  /** Returns the segments that the copy of {@code holder} lists for a partition, and lacks. */
+  public static CompletableFuture<List<Segment>> listAbsentSegments(
+      AdminClient admin, Endpoint holder, int partitionId) {
+    return admin.call(
+        holder,
+        ABSENT_SEGMENTS_METHOD,
+        new WireWriter().writeVarLong(partitionId),
+        reply -> reply.readList(Segment::read));
+  }
+
+  private void handleAbsentSegments(WireReader request, ControlCallback reply) {
+    int partitionId = request.readVarInt();
+    StandbyHolder holder = holdersBySite.get(PartitionInfo.getSiteIndex(partitionId));
+    reply.onSuccess(
+        new WireWriter()
+            .writeList(
+                holder == null ? List.<Segment>of() : holder.listAbsentSegments(partitionId),
+                (output, segment) -> segment.write(output)));
   }
 
   private void handleRefresh(WireReader request, ControlCallback reply) {

@@ -89,6 +89,14 @@ public final class SegmentFiles {
         });
   }
 
+  /** Like {@link #probeFiles}, but reads each file, and so also finds a corrupt one. */
+  public void verifyFiles(List<Segment> segments, Runnable callback) {
+    segments.stream()
+        .filter(this::hasFile)
+        .forEach(segment -> verifyFile(segment.getName(), () -> {}));
+    disk.submit(Disk.JobQueue.HISTORY_MERGE, files -> {}, callback);
+  }
+
   /** Writes a segment's {@code bytes}. {@code callback} gets false if the checksum differs. */
   public void storeSegment(Segment segment, byte[] bytes, Consumer<Boolean> callback) {
     String temporaryName = createTemporaryName();

@@ -7,6 +7,7 @@ import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.planning.ClusterTopology;
 import io.tieline.engine.topology.planning.TopologyPlan;
@@ -47,6 +48,9 @@ final class SiteLossSimulation implements SeedRun {
   /** The time after the last fault in which an operator's command must succeed. */
   private static final long COMMAND_TIMEOUT_NS = 30 * SECOND_NS;
 
+  /** Exceeds the time after which an owner logs a missing segment as lost. */
+  private static final long LOSS_TIMEOUT_NS = 25 * SECOND_NS;
+
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Scenario scenario;
@@ -61,6 +65,7 @@ final class SiteLossSimulation implements SeedRun {
   private long faultEndNs;
   private boolean isRecovering;
   private boolean isRestored;
+  private boolean lacksSegments;
   private @Nullable SalvageChecker salvageChecker;
 
   SiteLossSimulation(SimulatedWorld world, Scenario scenario) {
@@ -174,10 +179,18 @@ final class SiteLossSimulation implements SeedRun {
     List<SimulatedNode> formerNodes = cluster.listNodes(site);
     destroySites(List.of(site));
     formerNodes.forEach(SimulatedNode::markRemoved);
-    return runCommand(
+    SiteTakeover.Result result =
+        runCommand(
             "take over " + site + (backup == null ? "" : " from the backup"),
-            () -> new SiteTakeover(createAdminClient(), getMap(), site, backup).takeOverSite())
-        .completeUnixMs();
+            () -> new SiteTakeover(createAdminClient(), getMap(), site, backup).takeOverSite());
+    // Only a damaged disk of the standby explains a missing segment.
+    if (backup != null || !simulation.getFaults().hasDamagedDisk(result.hostSite())) {
+      return result.completeUnixMs();
+    }
+    SiteTakeover.Result audited =
+        runCommand("audit " + site, () -> SiteTakeover.auditHistory(createAdminClient(), result));
+    lacksSegments = !audited.missingSegments().isEmpty();
+    return audited.completeUnixMs();
   }
 
   void restartFormerNodes(List<SimulatedNode> formerNodes) {
@@ -254,6 +267,12 @@ final class SiteLossSimulation implements SeedRun {
     if (salvageChecker != null) {
       world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));
       salvageChecker.salvageAndCheck(operatorSite);
+    }
+    if (lacksSegments) {
+      world.runFor(Math.max(0, faultEndNs - world.getTimeNs()) + LOSS_TIMEOUT_NS);
+      runCommand(
+          "acknowledge the loss",
+          () -> LossAcknowledgement.acknowledgeLosses(createAdminClient(), getMap()));
     }
     workload.replayReadings(completeNs - random.nextLong(2 * SECOND_NS));
     world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));

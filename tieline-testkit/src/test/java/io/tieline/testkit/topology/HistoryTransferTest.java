@@ -279,6 +279,46 @@ final class HistoryTransferTest {
         .isEqualTo(gateway.getSentCount(0));
   }
 
+  /** The holders do not know of a flipped bit until the file is read. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theTimeOfATakeoverPrecedesADamagedSegment(boolean deletesFile) {
+    topology.allowDeletedSegments();
+    runForSeconds(20);
+    Segment damaged = listSegments(locateMeter(0)).getFirst();
+    fixture.destroySite("a");
+    List<SimulatedNode> holders = List.of(cluster.getNode("b-2"), cluster.getNode("b-3"));
+    holders.forEach(holder -> holder.getDisk().flipRandomBit(damaged.getFileName()));
+    if (deletesFile) {
+      holders.forEach(
+          holder -> restartWithFiles(holder, files -> files.remove(damaged.getFileName())));
+    }
+
+    // The third replica would discover the damage by fetching the segment.
+    getFiles("b-1").getInventory().setMaxBytes(1_000);
+    SiteTakeover takeover =
+        new SiteTakeover(cluster.createAdminClient("c"), fixture.getMap(), "a", null);
+    if (deletesFile) {
+      assertThat(cluster.waitForResult(takeover.describeTakeover()).completeUnixMs())
+          .isEqualTo(damaged.minSavedMs());
+    }
+    SiteTakeover.Result result =
+        cluster.waitForResult(
+            SiteTakeover.auditHistory(
+                cluster.createAdminClient("c"), cluster.waitForResult(takeover.takeOverSite())));
+
+    assertThat(result.missingSegments()).containsExactly(damaged);
+    assertThat(result.completeUnixMs()).isEqualTo(damaged.minSavedMs());
+    assertThat(result.copyUnixMs()).isGreaterThan(damaged.maxSavedMs());
+    getFiles("b-1").getInventory().setMaxBytes(0);
+    runForSeconds(30);
+    cluster.waitForResult(
+        LossAcknowledgement.acknowledgeLosses(cluster.createAdminClient("c"), fixture.getMap()));
+    fixture.checkExactAfterReplay(result.completeUnixMs());
+    assertThat(StoredReadings.listSequences(readings.waitForPage(0)))
+        .containsExactlyElementsOf(topology.getGateway(0).listSentSequences(0));
+  }
+
   /** Takes over site a from holders that lack the segments of M0, and returns the copy's time. */
   private long takeOverWithoutSegments() {
     int partitionId = locateMeter(0);

@@ -1,5 +1,6 @@
 package io.tieline.engine.standby.operation;
 
+import io.tieline.engine.history.HistoryAudit;
 import io.tieline.engine.history.QuotaForecast;
 import io.tieline.engine.recovery.SiteConfirmation;
 import io.tieline.engine.standby.StandbyService;
@@ -15,6 +16,7 @@ import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
@@ -27,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,23 +45,43 @@ public final class SiteTakeover {
   /**
    * What a takeover does.
    *
-   * @param completeUnixMs the events that the site acknowledged from this time on may be lost
+   * @param copyUnixMs the checkpoints may lack what the site acknowledged from this time on
    * @param unreachableSites the other sites that could not be asked whether they hear the site
    * @param map the newest map; after a takeover it has the new epoch
    * @param repeated whether an earlier command had committed the takeover, so that this one changed
    *     nothing
+   * @param missingSegments the listed segments that are known to have no intact copy
    */
   public record Result(
       String site,
       String hostSite,
-      long completeUnixMs,
+      long copyUnixMs,
       List<String> unreachableSites,
       ClusterMap map,
-      boolean repeated) {}
+      boolean repeated,
+      List<Segment> missingSegments) {
+    /** Returns the time from which the events that the site has acknowledged may be lost. */
+    public long completeUnixMs() {
+      return missingSegments.stream()
+          .filter(segment -> segment.kind() == Segment.Kind.ROWS)
+          .mapToLong(Segment::minSavedMs)
+          .reduce(copyUnixMs, Math::min);
+    }
 
-  /** {@code staging} stores the seeds. */
+    public Result withMissingSegments(List<Segment> segments) {
+      return new Result(site, hostSite, copyUnixMs, unreachableSites, map, repeated, segments);
+    }
+  }
+
+  /**
+   * @param staging stores the seeds
+   * @param audit finds the missing segments without a takeover
+   */
   private record Plan(
-      Result result, SiteMap placed, Supplier<CompletableFuture<Boolean>> staging) {}
+      Result result,
+      SiteMap placed,
+      Supplier<CompletableFuture<Boolean>> staging,
+      Supplier<CompletableFuture<List<Segment>>> audit) {}
 
   /** The nodes of each site that probe the lost one. */
   private static final int PROBING_NODE_COUNT = 3;
@@ -94,14 +117,33 @@ public final class SiteTakeover {
     return this;
   }
 
-  /** Changes nothing. Fails with {@link IllegalStateException} if the takeover is refused. */
+  /**
+   * Changes nothing, and verifies no segment's checksum. Fails with {@link IllegalStateException}
+   * if the takeover is refused.
+   */
   public CompletableFuture<Result> describeTakeover() {
-    return admin
-        .retryStep("plan the takeover of site " + knownSite.name(), attempt -> createPlan())
-        .thenApply(Plan::result);
+    return admin.retryStep(
+        "plan the takeover of site " + knownSite.name(),
+        attempt ->
+            createPlan()
+                .thenCompose(
+                    plan -> plan.audit().get().thenApply(plan.result()::withMissingSegments)));
   }
 
-  /** Completes once every group of the site has an owner. Fails like {@link #describeTakeover}. */
+  /** Returns the result of a finished takeover with the segments that have no intact copy. */
+  public static CompletableFuture<Result> auditHistory(AdminClient admin, Result result) {
+    HistoryAudit audit = new HistoryAudit(admin, result.map());
+    SiteMap site = ClusterSurvey.getSite(result.map(), result.site());
+    return audit
+        .verifySegments(site)
+        .thenCompose(ignored -> audit.findMissingSegments(List.of(site)))
+        .thenApply(result::withMissingSegments);
+  }
+
+  /**
+   * Completes once every group of the site has an owner, and so before {@link #auditHistory} has
+   * compared the segments. Fails like {@link #describeTakeover}.
+   */
   public CompletableFuture<Result> takeOverSite() {
     return admin
         .retryStep(
@@ -144,10 +186,11 @@ public final class SiteTakeover {
             new Result(
                 result.site(),
                 result.hostSite(),
-                result.completeUnixMs(),
+                result.copyUnixMs(),
                 result.unreachableSites(),
                 map,
-                false));
+                false,
+                List.of()));
   }
 
   private CompletableFuture<Plan> createPlan() {
@@ -221,12 +264,19 @@ public final class SiteTakeover {
     }
     return new Plan(
         new Result(
-            site.name(), site.getHostName(), loss.startUnixMs(), List.of(), survey.map(), true),
+            site.name(),
+            site.getHostName(),
+            loss.startUnixMs(),
+            List.of(),
+            survey.map(),
+            true,
+            List.of()),
         site,
         () ->
             SiteConfirmation.confirmArrival(
                     admin, survey.map(), site, survey.listReachableNodes(site.getHostName()))
-                .thenApply(ignored -> true));
+                .thenApply(ignored -> true),
+        () -> CompletableFuture.completedFuture(List.of()));
   }
 
   /** Returns who reaches which nodes of {@code site}, if anyone does. */
@@ -263,7 +313,17 @@ public final class SiteTakeover {
       ClusterSurvey survey, SiteMap site, List<StandbyReport> reports, long requestUnixMs) {
     if (backup != null) {
       SiteCopy copy = backup.copies().get(site.getIndex());
-      return placeSite(survey, site, copy, copy.completeUnixMs(), backup.createSource(admin, copy));
+      List<Segment> missingSegments =
+          backup.findMissingSegments().stream()
+              .filter(segment -> PartitionInfo.getSiteIndex(segment.groupId()) == site.getIndex())
+              .toList();
+      return placeSite(
+          survey,
+          site,
+          copy,
+          copy.completeUnixMs(),
+          backup.createSource(admin, copy),
+          () -> CompletableFuture.completedFuture(missingSegments));
     }
     MergedCopy merged =
         MergedCopy.mergeReports(reports)
@@ -299,7 +359,35 @@ public final class SiteTakeover {
                 ? staged.id()
                 : merged.getSource(checkpoint).requireCopy().id();
           }
-        });
+        },
+        () -> findAbsentSegments(merged, reports));
+  }
+
+  /** Returns the segments that {@code merged} lists, and that no node of {@code reports} has. */
+  private CompletableFuture<List<Segment>> findAbsentSegments(
+      MergedCopy merged, List<StandbyReport> reports) {
+    List<Endpoint> holders =
+        reports.stream()
+            .filter(report -> report.copy() != null)
+            .map(report -> report.node().endpoint())
+            .toList();
+    return AdminClient.runForEach(
+            merged.createCopy().listPartitionCheckpoints(),
+            checkpoint ->
+                StandbyService.listAbsentSegments(
+                        admin, merged.getSource(checkpoint).node().endpoint(), checkpoint.groupId())
+                    .thenCompose(segments ->
+                        AdminClient.runForEach(
+                                segments.isEmpty() ? List.of() : holders,
+                                holder -> HistoryAudit.findSegmentIds(admin, holder, segments))
+                            .thenApply(replies -> omitSegments(segments, replies))))
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  private static List<Segment> omitSegments(List<Segment> segments, List<Set<Long>> idSets) {
+    return segments.stream()
+        .filter(segment -> idSets.stream().noneMatch(ids -> ids.contains(segment.id())))
+        .toList();
   }
 
   private static String describeDamagedFiles(List<StandbyReport> reports) {
@@ -320,8 +408,9 @@ public final class SiteTakeover {
       ClusterSurvey survey,
       SiteMap site,
       SiteCopy copy,
-      long completeUnixMs,
-      SiteSeeder.CheckpointSource source) {
+      long copyUnixMs,
+      SiteSeeder.CheckpointSource source,
+      Supplier<CompletableFuture<List<Segment>>> audit) {
     ClusterMap map = survey.map();
     List<String> unreachableSites =
         map.getSites().stream()
@@ -381,16 +470,17 @@ public final class SiteTakeover {
             .createRecovered(
                 seeder.createSeedId(),
                 host.name(),
-                new SiteEpoch.Loss(completeUnixMs, admin.getLoop().getWallClockMs()));
+                new SiteEpoch.Loss(copyUnixMs, admin.getLoop().getWallClockMs()));
     SiteMap placed =
         SiteSeeder.placeGroups(site, epoch, host.nodes(), usableNodes)
             .withVersion(site.version() + VERSION_MARGIN);
     return new Plan(
-        new Result(site.name(), host.name(), completeUnixMs, unreachableSites, map, false),
+        new Result(site.name(), host.name(), copyUnixMs, unreachableSites, map, false, List.of()),
         placed,
         () ->
             SiteConfirmation.confirmArrival(
                     admin, map, placed, survey.listReachableNodes(host.name()))
-                .thenCompose(ignored -> seeder.stageSeeds(placed, copy, false, source)));
+                .thenCompose(ignored -> seeder.stageSeeds(placed, copy, false, source)),
+        audit);
   }
 }

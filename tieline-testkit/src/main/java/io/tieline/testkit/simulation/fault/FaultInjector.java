@@ -93,6 +93,11 @@ public final class FaultInjector {
         .orElse("");
   }
 
+  /** Returns whether a fault has destroyed synced data on a node of {@code site}. */
+  public boolean hasDamagedDisk(String site) {
+    return nodeFaults.hasDamagedDisk(site);
+  }
+
   /** Starts one fault now, at {@code node} or at its site or that site's clients. */
   public void injectFault(FaultKind kind, SimulatedNode node, long durationNs) {
     String site = node.getSite();

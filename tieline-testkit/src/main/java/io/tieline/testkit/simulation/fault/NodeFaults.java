@@ -26,6 +26,7 @@ final class NodeFaults {
 
   private final FaultContext context;
   private final Set<String> protectedSites = new HashSet<>();
+  private final Set<String> damagedSites = new HashSet<>();
   private final Map<String, SimulatedNode> damagedNodesBySite = new HashMap<>();
   private final Map<String, List<Map<String, byte[]>>> diskImagesByNode = new HashMap<>();
 
@@ -89,7 +90,12 @@ final class NodeFaults {
     crashNode(node, context.random.nextBoolean() ? SimulatedNode::kill : SimulatedNode::losePower);
     if (!protectedSites.contains(node.getSite())) {
       damage.accept(node);
+      damagedSites.add(node.getSite());
     }
+  }
+
+  boolean hasDamagedDisk(String site) {
+    return damagedSites.contains(site);
   }
 
   void restoreOldDisk(SimulatedNode node) {
