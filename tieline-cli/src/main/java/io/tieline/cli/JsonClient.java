@@ -54,6 +54,7 @@ public final class JsonClient {
             connection,
             "GET",
             "/v1/cluster",
+            TIMEOUT,
             body ->
                 body.hasNonNull("cluster_id")
                     ? ""
@@ -81,10 +82,16 @@ public final class JsonClient {
     return sendRequest(connection, "GET", path);
   }
 
+  /** Like {@link #fetchJson(ConnectionOptions, String)}, with a {@code timeout} for each node. */
+  public static JsonNode fetchJson(ConnectionOptions connection, String path, Duration timeout)
+      throws IOException, InterruptedException {
+    return sendRequest(connection, "GET", path, timeout, body -> "");
+  }
+
   /** Like {@link #fetchJson}, with any idempotent {@code method} that takes no body. */
   public static JsonNode sendRequest(ConnectionOptions connection, String method, String path)
       throws IOException, InterruptedException {
-    return sendRequest(connection, method, path, body -> "");
+    return sendRequest(connection, method, path, TIMEOUT, body -> "");
   }
 
   /** {@code problemFinder} returns why the next node must be asked instead, or an empty string. */
@@ -92,6 +99,7 @@ public final class JsonClient {
       ConnectionOptions connection,
       String method,
       String path,
+      Duration timeout,
       Function<JsonNode, String> problemFinder)
       throws IOException, InterruptedException {
     Credentials credentials = connection.getCredentials();
@@ -104,7 +112,7 @@ public final class JsonClient {
                   credentials
                       .createRequest(URI.create(url + path))
                       .method(method, HttpRequest.BodyPublishers.noBody())
-                      .timeout(TIMEOUT)
+                      .timeout(timeout)
                       .build(),
                   HttpResponse.BodyHandlers.ofString());
           JsonNode body = JsonMapper.shared().readTree(response.body());

@@ -49,6 +49,10 @@ final class ColumnDecoder {
     scale = flags == PageFormat.CONSTANT ? input.readSignedVarLong() : 0;
   }
 
+  int getColumn() {
+    return column;
+  }
+
   private PackedArray[] readHeader() {
     groupedCount = blockStarts[blockStarts.length - 1];
     if ((flags & PageFormat.HAS_ABSENT) != 0) {

@@ -67,10 +67,11 @@ final class PageDecoder {
   }
 
   void decodeAllRows(Rows output) {
-    decodeColumns(otherColumns, 0, blockCount, output, addKeys(0, blockCount, output));
+    int firstRow = addKeys(0, blockCount, SegmentReader.ALL_COLUMNS, output);
+    decodeColumns(otherColumns, 0, blockCount, SegmentReader.ALL_COLUMNS, output, firstRow);
   }
 
-  void decodeSeries(long series, RowSelector selector, Rows output) {
+  void decodeSeries(long series, RowSelector selector, long columnMask, Rows output) {
     int startBlock = 0;
     for (int limit = blockCount; startBlock < limit; ) {
       int middle = (startBlock + limit) >>> 1;
@@ -81,7 +82,7 @@ final class PageDecoder {
       }
     }
     if (startBlock < blockCount && getSeries(startBlock) == series) {
-      decodeBlock(startBlock, selector, output);
+      decodeBlock(startBlock, selector, columnMask, output);
     }
   }
 
@@ -89,8 +90,8 @@ final class PageDecoder {
     return (seriesHighWords.get(block) + block) << Integer.SIZE | seriesLowWords.get(block);
   }
 
-  private void decodeBlock(int block, RowSelector selector, Rows output) {
-    int firstRow = addKeys(block, block + 1, output);
+  private void decodeBlock(int block, RowSelector selector, long columnMask, Rows output) {
+    int firstRow = addKeys(block, block + 1, columnMask, output);
     BitSet selection = new BitSet();
     for (int row = firstRow; row < output.getCount(); row++) {
       if (selector.selectRow(output.get(row, Rows.TIMESTAMP), output.get(row, Rows.SEQUENCE))) {
@@ -98,7 +99,7 @@ final class PageDecoder {
       }
     }
     if (!selection.isEmpty()) {
-      decodeColumns(otherColumns, block, block + 1, output, firstRow);
+      decodeColumns(otherColumns, block, block + 1, columnMask, output, firstRow);
     }
     int endRow = firstRow + selection.nextClearBit(0);
     for (int index = endRow - firstRow; (index = selection.nextSetBit(index + 1)) >= 0; ) {
@@ -110,9 +111,13 @@ final class PageDecoder {
   /**
    * Appends the blocks' rows with only their series and keys, and returns the first one's index.
    */
-  private int addKeys(int startBlock, int endBlock, Rows output) {
+  private int addKeys(int startBlock, int endBlock, long columnMask, Rows output) {
     int rowCount = blockStarts[endBlock] - blockStarts[startBlock];
-    int firstRow = output.ensureColumnCount(columnCount).addUnsetRows(rowCount);
+    int width =
+        columnMask < 0
+            ? columnCount
+            : Long.SIZE - Long.numberOfLeadingZeros(columnMask | 1L << Rows.SEQUENCE);
+    int firstRow = output.ensureColumnCount(width).addUnsetRows(rowCount);
     Arrays.fill(
         output.values, firstRow * output.stride, output.getCount() * output.stride, Rows.ABSENT);
     for (int block = startBlock, row = firstRow; block < endBlock; block++) {
@@ -124,14 +129,21 @@ final class PageDecoder {
     if (buffer.length < rowCount + 2 * PageFormat.GROUP_LENGTH) {
       buffer = new long[rowCount + 2 * PageFormat.GROUP_LENGTH];
     }
-    decodeColumns(keyColumns, startBlock, endBlock, output, firstRow);
+    decodeColumns(keyColumns, startBlock, endBlock, SegmentReader.ALL_COLUMNS, output, firstRow);
     return firstRow;
   }
 
   private void decodeColumns(
-      List<ColumnDecoder> columns, int startBlock, int endBlock, Rows output, int firstRow) {
+      List<ColumnDecoder> columns,
+      int startBlock,
+      int endBlock,
+      long columnMask,
+      Rows output,
+      int firstRow) {
     for (ColumnDecoder column : columns) {
-      column.decodeBlocks(startBlock, endBlock, output, firstRow, buffer);
+      if ((columnMask >> Math.min(column.getColumn(), Long.SIZE - 1) & 1) != 0) {
+        column.decodeBlocks(startBlock, endBlock, output, firstRow, buffer);
+      }
     }
   }
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * open.
  */
 public final class SegmentReader {
+  /** The column mask that selects every column. */
+  public static final long ALL_COLUMNS = -1;
+
   /** Opening the file costs as much as copying several pages. */
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
@@ -97,8 +100,20 @@ public final class SegmentReader {
     return openSeries(series, RowSelector.ALL);
   }
 
+  /**
+   * Returns the rows with the timestamp, the sequence and the columns whose bits are set in {@code
+   * columnMask}. Any other column is absent. Bit 63 also stands for all later columns.
+   */
+  public RowSource openSeries(long series, long columnMask) {
+    return openSeries(series, RowSelector.ALL, columnMask);
+  }
+
   /** Returns only the rows that {@code selector} accepts. */
   public RowSource openSeries(long series, RowSelector selector) {
+    return openSeries(series, selector, ALL_COLUMNS);
+  }
+
+  private RowSource openSeries(long series, RowSelector selector, long columnMask) {
     return new RowSource() {
       private int page = index.findFirstPage(series);
 
@@ -106,7 +121,7 @@ public final class SegmentReader {
       public boolean readRows(Rows output) {
         int startCount = output.getCount();
         while (page < index.getPageCount() && output.getCount() == startCount) {
-          readPage(page).decodeSeries(series, selector, output);
+          readPage(page).decodeSeries(series, selector, columnMask, output);
           page = index.getLastSeries(page) == series ? page + 1 : index.getPageCount();
         }
         return output.getCount() > startCount;

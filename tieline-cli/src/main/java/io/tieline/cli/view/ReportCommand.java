@@ -3,7 +3,9 @@ package io.tieline.cli.view;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
+import io.tieline.engine.timeline.TimelineService;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,8 @@ public final class ReportCommand {
               "/v1/reports/reliability?view="
                   + JsonClient.encodeSegment(view)
                   + range.formatParameters()
-                  + (sustainedAfterMs == null ? "" : "&sustained_after_ms=" + sustainedAfterMs));
+                  + (sustainedAfterMs == null ? "" : "&sustained_after_ms=" + sustainedAfterMs),
+              Duration.ofMillis(TimelineService.REPORT_TIMEOUT_MS).plusSeconds(10));
       String text =
           """
           Range    %s to %s

@@ -100,7 +100,7 @@ final class StreamCompactor {
             0,
             sealed.getFirst().firstNumber(),
             sealed.getLast().getLastNumber()),
-        _ -> RecordStream.mergeBatches(sealed),
+        _ -> RecordStream.openSegmentRows(sealed),
         built -> publishReplacement(List.of(), built));
     return true;
   }

@@ -48,7 +48,7 @@ public final class EventRows {
   static final int LINEAGE = 3;
 
   /** The recorded time minus the event's own. */
-  private static final int DELAY = 4;
+  public static final int DELAY = 4;
 
   public static final int TYPE_KEY = 5;
   public static final int ACTOR_TYPE_KEY = 6;

@@ -85,9 +85,10 @@ public final class RecordStream {
     return value == 0 ? Rows.ABSENT : value > 0 ? value - 1 : value;
   }
 
-  /** Returns all rows of {@code batches}, in the order of a segment. */
-  public static RowSource mergeBatches(List<Batch> batches) {
-    return new RowMerger(batches.stream().map(Batch::openRows).toList());
+  /** Returns the rows of the segment that seals {@code batches}, which are of one stream. */
+  public static RowSource openSegmentRows(List<Batch> batches) {
+    RowSource rows = new RowMerger(batches.stream().map(Batch::openRows).toList());
+    return batches.getFirst().kind() == Segment.Kind.EVENTS ? EventIndex.appendIndex(rows) : rows;
   }
 
   public Segment.Kind getKind() {

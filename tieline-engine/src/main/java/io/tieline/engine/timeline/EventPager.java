@@ -50,6 +50,7 @@ final class EventPager {
             map,
             EventRead.METHOD,
             scope,
+            0,
             id -> EventRead.encodeRequest(request, scanTimeNs, cursor.positions().get(id)),
             (id, reply) -> replies.put(id, Reply.read(reply)))
         .thenApply(unreachableSites -> createPage(replies, scope, unreachableSites));

@@ -3,11 +3,13 @@ package io.tieline.engine.timeline;
 import io.tieline.engine.recording.EventRows;
 import io.tieline.engine.recording.Recording;
 import io.tieline.engine.timeline.EventCursor.Position;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.event.EventQuery;
 import io.tieline.protocol.event.RecordedEvent;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Rows;
+import io.tieline.store.SegmentReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -108,19 +110,36 @@ final class EventRead implements EventScan.Visitor {
                 : position.number();
     Position start = new Position(state.getLineage(), startNumber);
     EventRead read = new EventRead(recording, scope, query);
-    return new EventScan(recording, startNumber + step, step, query.fromUnixMs(), read)
-        .start(recording.loop().getNowNs() + scanTimeNs)
-        .thenApply(scan ->
-            start
-                .write(new WireWriter())
-                .writeVarLong(scan.getPosition())
-                .writeVarLong(read.scannedMs)
-                .writeBoolean(scan.hasMore())
-                .writeBoolean(
-                    rolledBack
-                        || scan.hasSkippedLostEvents()
-                        || (position != null && scan.hasSkippedExpiredEvents()))
-                .writeRaw(read.entries.toBuffer()));
+    EventScan.Selection selection =
+        new EventScan.Selection(
+            startNumber + step,
+            state.getEvents().getLastNumber(),
+            step,
+            query.fromUnixMs(),
+            query.toUnixMs());
+    boolean hasCursor = position != null;
+    return new EventScan(recording, selection, read)
+        .start(recording.loop().getNowNs() + scanTimeNs, 1)
+        .thenApply(scan -> {
+          if (scan.isBlocked()) {
+            throw new AdminException("a segment of events is being fetched");
+          }
+          return start
+              .write(new WireWriter())
+              .writeVarLong(scan.getPosition())
+              .writeVarLong(read.scannedMs)
+              .writeBoolean(scan.hasMore())
+              .writeBoolean(
+                  rolledBack
+                      || scan.hasSkippedLostEvents()
+                      || (hasCursor && scan.hasSkippedExpiredEvents()))
+              .writeRaw(read.entries.toBuffer());
+        });
+  }
+
+  @Override
+  public long getColumnMask() {
+    return SegmentReader.ALL_COLUMNS;
   }
 
   @Override

@@ -36,7 +36,7 @@ final class FormerLinkRead {
   static CompletableFuture<Scope> completeScope(OwnerCalls calls, ClusterMap map, Scope views) {
     FormerLinkRead read = new FormerLinkRead();
     return calls
-        .callOwners(map, METHOD, views, _ -> new WireWriter(), read::addReply)
+        .callOwners(map, METHOD, views, 0, _ -> new WireWriter(), read::addReply)
         .thenCompose(unreachableSites -> {
           Scope scope = new Scope(views.keys(), views.digest(), unreachableSites);
           read.removals.retainAll(read.departuresFromScope);
@@ -61,7 +61,14 @@ final class FormerLinkRead {
     FormerLinks.Snapshot links = recording.graph().getRecording().getFormerLinks().getSnapshot();
     WireWriter reply = new WireWriter();
     CompletableFuture<WireWriter> result = new CompletableFuture<>();
-    recording.queue().runSearch(_ -> writeReply(links, scope, reply), _ -> result.complete(reply));
+    recording
+        .queue()
+        .runFirstJob(
+            _ -> {
+              writeReply(links, scope, reply);
+              return true;
+            },
+            _ -> result.complete(reply));
     return result;
   }
 

@@ -4,6 +4,7 @@ import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.explain.PartitionQueries;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -31,23 +32,36 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a read to the owner of every partition, and runs such reads.
  *
  * <p>The first request goes to the node that answered last, or else to all replicas, with a short
  * timeout and only the digest of a large scope that this node has sent before. A reply starts with
- * the owner's name. If the owner lacks that scope, or the read is slow, it ends there, and the
- * owner gets the whole request.
+ * the owner's name. If the owner lacks that scope, it ends there, and the owner gets the whole
+ * request. Otherwise a {@link Status} follows.
  */
 final class OwnerCalls {
-  private static final long TIMEOUT_NS = 1_200_000_000L;
+  static final long TIMEOUT_NS = 1_200_000_000L;
   private static final long FORMER_OWNER_TIMEOUT_NS = 400_000_000;
-  private static final long SLOW_TIMEOUT_NS = 20_000_000_000L;
   private static final int MAX_INLINE_KEY_COUNT = 128;
   private static final int MAX_CACHED_SCOPE_COUNT = 64;
 
+  /** The limit of each {@link Lane}. */
   private static final int MAX_RUNNING_READ_COUNT = 256;
+
+  private enum Status {
+    COMPLETE,
+    /** A message follows. */
+    REFUSED
+  }
+
+  /** Reads that share a queue and a limit. */
+  private final class Lane {
+    final ReadQueue queue = new ReadQueue(loop, host.getHistoryService().getFiles());
+    int runningReadCount;
+  }
 
   /** Starts a read at an owner. The result has the reply. */
   @FunctionalInterface
@@ -56,8 +70,13 @@ final class OwnerCalls {
         OwnedRecording recording, Scope scope, WireReader request);
   }
 
-  /** One kind of read. A slow one may take longer than an unreachable site should delay it. */
-  record Method(String name, boolean slow, Handler handler) {}
+  /**
+   * One kind of read.
+   *
+   * @param bulk whether it has a lane of its own, and an owner's refusal fails the whole request.
+   *     Otherwise the answer lacks that owner's site, so that the other sites' data is not delayed
+   */
+  record Method(String name, boolean bulk, Handler handler) {}
 
   private final EventLoop loop;
   private final NodeInfo self;
@@ -67,12 +86,11 @@ final class OwnerCalls {
   private final PartitionHost host;
   private final SequencedMap<Long, Scope> scopesByDigest = new LinkedHashMap<>();
   private final SequencedSet<Long> sentDigests = new LinkedHashSet<>();
-  private final ReadQueue queue;
+  private final Lane usualLane;
+  private final Lane bulkLane;
 
   /** The node that last answered for each partition, by id. */
   private final Map<Integer, NodeInfo> owners = new HashMap<>();
-
-  private int runningReadCount;
 
   OwnerCalls(
       EventLoop loop,
@@ -87,7 +105,8 @@ final class OwnerCalls {
     this.client = client;
     this.partitions = partitions;
     this.host = host;
-    queue = new ReadQueue(host.getHistoryService().getFiles());
+    usualLane = new Lane();
+    bulkLane = new Lane();
   }
 
   void registerMethod(ControlServer server, Method method) {
@@ -95,17 +114,23 @@ final class OwnerCalls {
         method.name(), Role.NODE, (request, reply) -> handleRequest(method, request, reply));
   }
 
-  /** Passes each reply with its partition's id, and completes with the unreachable sites. */
+  /**
+   * Passes each reply with its partition's id, and completes with the unreachable sites.
+   *
+   * @param extraTimeNs extends each timeout
+   * @param requestFactory returns null for a partition that gets no request
+   */
   CompletableFuture<List<String>> callOwners(
       ClusterMap map,
       Method method,
       Scope scope,
-      IntFunction<WireWriter> requestFactory,
+      long extraTimeNs,
+      IntFunction<@Nullable WireWriter> requestFactory,
       BiConsumer<Integer, WireReader> onReply) {
     Set<String> unreachableSites = new TreeSet<>(scope.unreachableSites());
+    List<String> refusals = new ArrayList<>();
     boolean includesKeys =
-        !method.slow()
-            && (scope.keys().length <= MAX_INLINE_KEY_COUNT || sentDigests.add(scope.digest()));
+        scope.keys().length <= MAX_INLINE_KEY_COUNT || sentDigests.add(scope.digest());
     if (sentDigests.size() > MAX_CACHED_SCOPE_COUNT) {
       sentDigests.removeFirst();
     }
@@ -116,20 +141,33 @@ final class OwnerCalls {
               ? List.<PartitionInfo>of()
               : site.partitions()) {
         int id = partition.id();
+        WireWriter body = requestFactory.apply(id);
+        if (body == null) {
+          continue;
+        }
         CompletableFuture<Boolean> call = new CompletableFuture<>();
         calls.add(call);
         ControlCallback callback =
             ControlCallback.of(
                 reply -> {
-                  onReply.accept(id, reply);
+                  if (reply.readEnum(Status.values()) == Status.REFUSED) {
+                    refusals.add(reply.readString());
+                  } else {
+                    onReply.accept(id, reply);
+                  }
                   call.complete(true);
                 },
                 failure -> call.complete(unreachableSites.add(site.name())));
-        callOwner(map, method, id, scope, includesKeys, requestFactory.apply(id), callback);
+        callOwner(map, method, id, scope, includesKeys, extraTimeNs, body, callback);
       }
     }
     return AdminClient.runForEach(calls, call -> call)
-        .thenApply(done -> List.copyOf(unreachableSites));
+        .thenApply(done -> {
+          if (!refusals.isEmpty()) {
+            throw new AdminException(refusals.getFirst());
+          }
+          return List.copyOf(unreachableSites);
+        });
   }
 
   private void callOwner(
@@ -138,8 +176,10 @@ final class OwnerCalls {
       int id,
       Scope scope,
       boolean includesKeys,
+      long extraTimeNs,
       WireWriter body,
       ControlCallback callback) {
+    long timeoutNs = TIMEOUT_NS + extraTimeNs;
     WireWriter request = encodeRequest(id, scope, includesKeys, body);
     Consumer<WireReader> onReply =
         reply -> {
@@ -154,7 +194,7 @@ final class OwnerCalls {
                 owner.endpoint(),
                 method.name(),
                 encodeRequest(id, scope, true, body),
-                method.slow() ? SLOW_TIMEOUT_NS : TIMEOUT_NS,
+                timeoutNs,
                 ControlCallback.of(
                     result -> {
                       result.readString();
@@ -165,20 +205,20 @@ final class OwnerCalls {
         };
     NodeInfo formerOwner = owners.get(id);
     if (formerOwner == null) {
-      partitions.sendRequest(method.name(), id, request, TIMEOUT_NS, onReply, callback::onFailure);
+      partitions.sendRequest(method.name(), id, request, timeoutNs, onReply, callback::onFailure);
       return;
     }
     client.call(
         formerOwner.endpoint(),
         method.name(),
         request,
-        FORMER_OWNER_TIMEOUT_NS,
+        FORMER_OWNER_TIMEOUT_NS + extraTimeNs,
         ControlCallback.of(
             onReply,
             failure -> {
               owners.remove(id);
               partitions.sendRequest(
-                  method.name(), id, request, TIMEOUT_NS, onReply, callback::onFailure);
+                  method.name(), id, request, timeoutNs, onReply, callback::onFailure);
             }));
   }
 
@@ -194,15 +234,20 @@ final class OwnerCalls {
   private void handleRequest(Method method, WireReader request, ControlCallback reply) {
     int id = request.readVarInt();
     PartitionOwner owner = host.findOwner(id);
-    if (owner == null || !owner.hasCurrentProof() || runningReadCount >= MAX_RUNNING_READ_COUNT) {
-      reply.onFailure("not a confirmed owner, or " + MAX_RUNNING_READ_COUNT + " reads are running");
+    if (owner == null || !owner.hasCurrentProof()) {
+      reply.onFailure("not a confirmed owner");
+      return;
+    }
+    Lane lane = method.bulk() ? bulkLane : usualLane;
+    if (lane.runningReadCount >= MAX_RUNNING_READ_COUNT) {
+      refuseRead(
+          method,
+          "node %s is running %d such reads".formatted(self.name(), MAX_RUNNING_READ_COUNT),
+          reply);
       return;
     }
     long digest = request.readLong();
-    Scope scope =
-        request.readBoolean()
-            ? readScope(digest, request)
-            : method.slow() ? null : scopesByDigest.get(digest);
+    Scope scope = request.readBoolean() ? readScope(digest, request) : scopesByDigest.get(digest);
     if (scope == null) {
       reply.onSuccess(new WireWriter().writeString(self.name()));
       return;
@@ -213,18 +258,30 @@ final class OwnerCalls {
             Objects.requireNonNull(directory.getMap()).getHomeSite(id).name(),
             owner.getGraph(),
             Objects.requireNonNull(host.findHistory(id)),
-            queue,
+            lane.queue,
             loop);
     CompletableFuture<WireWriter> read = method.handler().startRead(recording, scope, request);
-    runningReadCount++;
+    lane.runningReadCount++;
     read.whenComplete((result, failure) -> {
-      runningReadCount--;
+      lane.runningReadCount--;
       if (failure == null) {
-        reply.onSuccess(new WireWriter().writeString(self.name()).writeRaw(result.toBuffer()));
+        reply.onSuccess(startReply(Status.COMPLETE).writeRaw(result.toBuffer()));
       } else {
-        reply.onFailure(AdminClient.unwrapFailure(failure).toString());
+        refuseRead(method, String.valueOf(AdminClient.unwrapFailure(failure).getMessage()), reply);
       }
     });
+  }
+
+  private WireWriter startReply(Status status) {
+    return new WireWriter().writeString(self.name()).writeVarLong(status.ordinal());
+  }
+
+  private void refuseRead(Method method, String message, ControlCallback reply) {
+    if (method.bulk()) {
+      reply.onSuccess(startReply(Status.REFUSED).writeString(message));
+    } else {
+      reply.onFailure(message);
+    }
   }
 
   private Scope readScope(long digest, WireReader request) {

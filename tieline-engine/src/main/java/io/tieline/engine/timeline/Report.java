@@ -39,6 +39,10 @@ public final class Report {
         .writeVarLong(retainedFromUnixMs);
   }
 
+  void addTotals(Report other) {
+    addReply(new WireReader(other.write(new WireWriter()).toByteArray()));
+  }
+
   void addReply(WireReader input) {
     sourceCount += input.readVarLong();
     sustainedCount += input.readVarLong();

@@ -11,17 +11,21 @@ import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.RowSource;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
+import io.tieline.store.file.SegmentOpener;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads one partition's samples of a view, with one job outside the loop for each segment. */
+/** Reads one partition's samples of a view, outside the loop, with one step for each segment. */
 final class SampleRead {
   static final OwnerCalls.Method METHOD =
       new OwnerCalls.Method(
           "partition.samples",
           false,
           (recording, _, request) -> new SampleRead(recording, request).start());
+
+  /** The steps that run without a wait for the loop, which may be busy. */
+  private static final int JOB_STEP_COUNT = 16;
 
   private static final ViewStatus[] STATUSES = ViewStatus.values();
 
@@ -34,9 +38,12 @@ final class SampleRead {
   private final Rows rows = new Rows();
   private final WireWriter reply = new WireWriter();
   private final CompletableFuture<WireWriter> result = new CompletableFuture<>();
+  private final long deadlineNs;
+  private int stepCount;
 
   private SampleRead(OwnedRecording recording, WireReader input) {
     this.recording = recording;
+    deadlineNs = recording.loop().getNowNs() + OwnerCalls.TIMEOUT_NS;
     request = SampleRequest.read(input);
     series = EventRows.computeKey(request.view().toString());
     samples = new SampleSeries(SampleRequest.roundStepMs(request.stepMs(), SampleRows.INTERVAL_MS));
@@ -55,28 +62,46 @@ final class SampleRead {
   }
 
   private CompletableFuture<WireWriter> start() {
-    readNextSegment(true);
+    if (prepareSegments()) {
+      recording.queue().runFirstJob(this::runStep, this::finishJob);
+    }
     return result;
   }
 
-  private void readNextSegment(boolean succeeded) {
-    Segment segment = segments.poll();
-    if (!succeeded || (segment != null && !recording.history().prepareSegment(segment))) {
-      result.completeExceptionally(new AdminException("a segment of samples is being fetched"));
-    } else if (segment == null) {
-      recording.queue().runSearch(_ -> readBatches(), _ -> result.complete(reply));
-    } else {
-      recording
-          .queue()
-          .runSearch(
-              opener -> {
-                for (RowSource source = opener.openSegment(segment).openSeries(series);
-                    source.readRows(rows.clear()); ) {
-                  addRows();
-                }
-              },
-              this::readNextSegment);
+  /** Returns false, and fails the read, unless this node has the files of all unread segments. */
+  private boolean prepareSegments() {
+    boolean available = true;
+    for (Segment segment : segments) {
+      available &= recording.history().prepareSegment(segment);
     }
+    if (!available) {
+      result.completeExceptionally(new AdminException("a segment of samples is being fetched"));
+    }
+    return available;
+  }
+
+  private void finishJob(boolean succeeded) {
+    if (reply.getLength() > 0) {
+      result.complete(reply);
+    } else if (succeeded && recording.loop().getNowNs() < deadlineNs) {
+      recording.queue().runLaterJob(this::runStep, deadlineNs, this::finishJob);
+    } else if (prepareSegments()) {
+      result.completeExceptionally(new AdminException("the read of samples has timed out"));
+    }
+  }
+
+  /** Returns whether the job has ended. */
+  private boolean runStep(SegmentOpener opener) {
+    if (segments.isEmpty()) {
+      readBatches();
+      return true;
+    }
+    for (RowSource source = opener.openSegment(segments.element()).openSeries(series);
+        source.readRows(rows.clear()); ) {
+      addRows();
+    }
+    segments.remove();
+    return ++stepCount % JOB_STEP_COUNT == 0;
   }
 
   private void readBatches() {

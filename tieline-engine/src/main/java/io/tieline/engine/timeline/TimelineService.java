@@ -21,6 +21,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -29,6 +30,9 @@ import java.util.function.Function;
  * ActorLookupException}, or with {@link AdminException} if the request may be repeated.
  */
 public final class TimelineService {
+  /** A report that needs another round after this time fails. */
+  public static final long REPORT_TIMEOUT_MS = 120_000;
+
   private static final long POLL_INTERVAL_NS = 250_000_000;
 
   /** A page's time for finding the views below its view, and then for scanning at the owners. */
@@ -120,6 +124,7 @@ public final class TimelineService {
                 map,
                 SampleRead.METHOD,
                 Scope.ALL,
+                0,
                 _ -> request.write(new WireWriter()),
                 (_, reply) -> series.addReply(reply))
             .thenCompose(unreachableSites -> {
@@ -145,21 +150,18 @@ public final class TimelineService {
   }
 
   public CompletableFuture<Report> computeReport(ReportRequest request) {
-    Report report = new Report();
-    return runRequest(map ->
-        scopes
-            .resolveScopes(map, request.view())
-            .thenCompose(resolved ->
-                calls.callOwners(
-                    map,
-                    ReportRead.METHOD,
-                    resolved.reachable(),
-                    _ -> request.write(new WireWriter()),
-                    (_, reply) -> report.addReply(reply)))
-            .thenApply(unreachableSites -> {
-              report.unreachableSites = unreachableSites;
-              return report;
-            }));
+    return computeReport(request, () -> false);
+  }
+
+  /** The report fails at the end of its next round once {@code hasCallerLeft} is true. */
+  public CompletableFuture<Report> computeReport(
+      ReportRequest request, BooleanSupplier hasCallerLeft) {
+    return runRequest(map -> {
+      ReportCollector collector = new ReportCollector(loop, calls, map, request, hasCallerLeft);
+      return scopes
+          .resolveScopes(map, request.view())
+          .thenCompose(resolved -> collector.collectReport(resolved.reachable()));
+    });
   }
 
   private <T> CompletableFuture<T> runRequest(

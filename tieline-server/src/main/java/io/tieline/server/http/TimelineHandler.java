@@ -21,13 +21,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Serves the event log, the samples of a view, and the reliability report. */
 record TimelineHandler(NodeBridge node, TimelineService service) {
   private static final long NODE_TIMEOUT_MS = 8_000;
-  private static final long REPORT_TIMEOUT_MS = 25_000;
   private static final long DEFAULT_HISTORY_RANGE_MS = TimeUnit.HOURS.toMillis(1);
 
   /** The limit of IEEE 1366. */
@@ -141,7 +141,10 @@ record TimelineHandler(NodeBridge node, TimelineService service) {
                 Parameters.getInteger(request, "from_unix_ms", 0, 0),
                 Parameters.getInteger(request, "to_unix_ms", 0, System.currentTimeMillis()),
                 Parameters.getInteger(request, "sustained_after_ms", 0, SUSTAINED_AFTER_MS)));
-    return callService(REPORT_TIMEOUT_MS, () -> service.computeReport(report))
+    BooleanSupplier hasDisconnected = HalfClosure.createClosureCheck(request.request());
+    return callService(
+            TimelineService.REPORT_TIMEOUT_MS + NODE_TIMEOUT_MS,
+            () -> service.computeReport(report, hasDisconnected))
         .compose(totals ->
             Responses.sendObject(
                 request.response(), json -> TimelineJson.writeReliability(json, report, totals)));
