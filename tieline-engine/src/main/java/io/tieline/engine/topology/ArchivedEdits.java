@@ -67,6 +67,9 @@ final class ArchivedEdits {
   /** {@link #entries} has every known committed change above this version. */
   private long maxMissingVersion;
 
+  private final List<Long> firstVersions;
+  private boolean complete = true;
+
   private ArchivedEdits(
       ArchiveClient archive,
       ClusterMap map,
@@ -75,6 +78,7 @@ final class ArchivedEdits {
       List<PublishedVersion> observedVersions) {
     this.map = map;
     this.entries = entries;
+    this.firstVersions = firstVersions;
     maxMissingVersion = firstVersions.stream().reduce(0L, Math::max);
     Set<Long> changeVersions = new HashSet<>();
     for (Entry entry : entries) {
@@ -99,7 +103,7 @@ final class ArchivedEdits {
     // A site announces a change by publishing the version below it.
     missingVersions.removeIf(missing -> changeVersions.contains(missing.topologyVersion() + 1));
     for (PublishedVersion missing : missingVersions) {
-      maxMissingVersion = Math.max(maxMissingVersion, missing.topologyVersion());
+      recordMissingVersion(missing.siteIndex(), missing.topologyVersion());
     }
   }
 
@@ -150,9 +154,19 @@ final class ArchivedEdits {
       List<ArchiveKey> changes = archive.findChanges(partitionId, version);
       (changes.size() == 1 ? committedChanges : ambiguousChanges).addAll(changes);
       if (changes.isEmpty() || !readableChanges.containsAll(changes)) {
-        maxMissingVersion = Math.max(maxMissingVersion, version);
+        recordMissingVersion(PartitionInfo.getSiteIndex(partitionId), version);
       }
     }
+  }
+
+  private void recordMissingVersion(int siteIndex, long version) {
+    maxMissingVersion = Math.max(maxMissingVersion, version);
+    complete &= version <= ActorRemoval.getVersion(firstVersions, siteIndex);
+  }
+
+  /** Returns whether the archives had every requested change that is known to be committed. */
+  boolean isComplete() {
+    return complete;
   }
 
   private SiteSummary getSummary(Entry entry) {

@@ -13,6 +13,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@link ActorRemoval#LIST_METHOD} from the committed edits in the reachable archives. */
@@ -22,6 +23,12 @@ final class RemovalLister {
           .thenComparingLong(ActorRemoval::topologyVersion)
           .thenComparing(removal -> removal.address().type())
           .thenComparing(removal -> removal.address().id());
+
+  /**
+   * After this time, the query waits for a silent site only if the other archives lack a change. A
+   * source's feed confirms nothing while its events wait for the reply.
+   */
+  private static final long LISTING_TIMEOUT_NS = 400_000_000;
 
   private RemovalLister() {}
 
@@ -37,15 +44,10 @@ final class RemovalLister {
       reply.onFailure(ActorRemoval.OUTDATED_MAP_FAILURE + lastVersions);
       return;
     }
-    ArchiveClient archive = new ArchiveClient(admin);
-    AdminClient.runForEach(
-            map.getSites(),
-            site -> SiteProbe.convertToReachability(archive.listRecords(List.of(site))))
-        .thenCompose(reachability ->
-            reachability.contains(true)
-                ? ArchivedEdits.readEdits(archive, map, firstVersions, observedVersions)
-                : CompletableFuture.failedFuture(
-                    new IllegalStateException("no catalog is reachable")))
+    readEdits(
+            admin,
+            map,
+            archive -> ArchivedEdits.readEdits(archive, map, firstVersions, observedVersions))
         .thenApply(edits ->
             writePage(
                 edits.listRemovals().stream()
@@ -60,6 +62,38 @@ final class RemovalLister {
             reply.onFailure(String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
           }
         });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static CompletableFuture<ArchivedEdits> readEdits(
+      AdminClient admin,
+      ClusterMap map,
+      Function<ArchiveClient, CompletableFuture<ArchivedEdits>> editReader) {
+    ArchiveClient archive = new ArchiveClient(admin);
+    CompletableFuture<List<Boolean>> listing =
+        AdminClient.runForEach(
+            map.getSites(),
+            site -> SiteProbe.convertToReachability(archive.listRecords(List.of(site))));
+    CompletableFuture<ArchivedEdits> result =
+        listing.thenCompose(reachability ->
+            reachability.contains(true)
+                ? editReader.apply(archive)
+                : CompletableFuture.failedFuture(
+                    new IllegalStateException("no catalog is reachable")));
+    admin
+        .waitForDuration(LISTING_TIMEOUT_NS)
+        .thenRun(() -> {
+          if (!listing.isDone()) {
+            editReader
+                .apply(archive.copyListing())
+                .thenAccept(edits -> {
+                  if (edits.isComplete()) {
+                    result.complete(edits);
+                  }
+                });
+          }
+        });
+    return result;
   }
 
   private static boolean lacksVersions(ClusterMap map, List<Long> versions) {

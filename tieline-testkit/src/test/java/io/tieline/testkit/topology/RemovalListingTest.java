@@ -118,6 +118,33 @@ final class RemovalListingTest {
   }
 
   @Test
+  void doesNotWaitForASilentSiteIfTheOtherArchivesHaveEveryChange() {
+    List<Long> firstVersions = stopGateways();
+    moveFirstMeter(-1);
+    cluster.getNetwork().isolate("c");
+    moveFirstMeter(0);
+
+    long startNs = fixture.world.getTimeNs();
+    assertThat(listRemovals(firstVersions))
+        .extracting(removal -> removal.nextAddition().topologyVersion())
+        .containsExactly(listVersions().getFirst());
+    assertThat(fixture.world.getTimeNs() - startNs).isLessThan(800 * MS);
+  }
+
+  @Test
+  void waitsForASilentSiteIfTheOtherArchivesLackAChange() {
+    List<Long> firstVersions = stopGateways();
+    moveFirstMeter(-1);
+    observedVersions.add(new PublishedVersion(2, listVersions().getFirst() + 5, 1));
+    cluster.getNetwork().isolate("c");
+    long startNs = fixture.world.getTimeNs();
+    fixture.world.schedule(1_000 * MS, () -> cluster.getNetwork().heal());
+
+    assertThat(listRemovals(firstVersions)).hasSize(1);
+    assertThat(fixture.world.getTimeNs() - startNs).isGreaterThan(1_000 * MS);
+  }
+
+  @Test
   void listsTheRemovalsAroundAnAbortedChange() {
     List<Long> firstVersions = stopGateways();
     moveFirstMeter(-1);

@@ -148,6 +148,13 @@ public final class ArchiveClient {
                             key -> readersByKey.putIfAbsent(key, () -> readRecord(site, key)))));
   }
 
+  /** Returns a client that reads only the records which have been listed so far. */
+  public ArchiveClient copyListing() {
+    ArchiveClient copy = new ArchiveClient(admin);
+    copy.readersByKey.putAll(readersByKey);
+    return copy;
+  }
+
   /**
    * Adds the exports that the partitions {@code originIds} retain. They replace the archived
    * exports of the same transfer, which have other chunks and may be evicted in part.
