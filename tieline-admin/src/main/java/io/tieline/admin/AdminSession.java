@@ -4,6 +4,7 @@ import io.tieline.client.transport.Credentials;
 import io.tieline.engine.catalog.operation.ClusterDefinition;
 import io.tieline.engine.catalog.operation.ClusterInitializer;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Endpoint;
@@ -32,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** An event loop for administrative operations. Any thread but that loop may use it. */
 public final class AdminSession implements AutoCloseable {
   private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_REQUEST_ATTEMPT_COUNT = 5;
 
   private final CompletableFuture<Void> loopFailure = new CompletableFuture<>();
   private final Credentials credentials;
@@ -61,6 +63,24 @@ public final class AdminSession implements AutoCloseable {
     return waitForResult(result);
   }
 
+  /**
+   * Sends an idempotent request to a node that has answered by HTTP, and repeats it after a failure.
+   * On busy cores, loading the transport's classes can use up the timeout of a first request.
+   */
+  public <T> T runRequest(Function<AdminClient, CompletableFuture<T>> request)
+      throws IOException, InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return runOperation(request);
+      } catch (IOException exception) {
+        if (attemptCount == MAX_REQUEST_ATTEMPT_COUNT
+            || !(exception.getCause() instanceof AdminException)) {
+          throw exception;
+        }
+      }
+    }
+  }
+
   /** Runs {@code cluster init}. {@code progressListener} is called on the loop. */
   public ClusterMap initializeCluster(
       ClusterDefinition definition, Consumer<String> progressListener)
@@ -86,7 +106,7 @@ public final class AdminSession implements AutoCloseable {
     for (String url : urls) {
       try {
         NodeInfo node = fetchNodes(List.of(url)).getFirst();
-        ClusterMap map = runOperation(client -> client.getMap(node.endpoint()));
+        ClusterMap map = runRequest(client -> client.getMap(node.endpoint()));
         loop.execute(() -> loop.setClusterId(map.getSettings().clusterId()));
         return new Contact(node, map);
       } catch (IOException exception) {

@@ -62,7 +62,7 @@ final class InitCommand extends ClusterSubcommand {
   ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
     List<NodeInfo> nodes = nodeList.fetchNodes(session, connection);
     NodeStatus firstStatus =
-        session.runOperation(admin -> admin.getStatus(nodes.getFirst().endpoint()));
+        session.runRequest(admin -> admin.getStatus(nodes.getFirst().endpoint()));
     Application application = Application.find(firstStatus.application());
     List<String> sites = nodes.stream().map(NodeInfo::site).distinct().sorted().toList();
     printProgress(
