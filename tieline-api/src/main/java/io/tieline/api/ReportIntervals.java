@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * How often some sources of one view report. Such a source is silent after three intervals, if that
@@ -81,6 +82,26 @@ public final class ReportIntervals {
     parameters.add(SEPARATOR);
     Arrays.stream(entries).forEach(parameters::add);
     return parameters;
+  }
+
+  /** Returns these intervals and those of {@code intervalsS}, by source id. 0 adds nothing. */
+  public ReportIntervals withSources(Map<String, Integer> intervalsS) {
+    return new ReportIntervals(
+        LongStream.concat(
+                Arrays.stream(entries),
+                intervalsS.entrySet().stream()
+                    .filter(entry -> entry.getValue() != 0)
+                    .mapToLong(entry -> createEntry(entry.getKey(), entry.getValue())))
+            .sorted()
+            .toArray());
+  }
+
+  public ReportIntervals withoutSources(List<String> sourceIds) {
+    List<Long> remaining = new ArrayList<>(Arrays.stream(entries).boxed().toList());
+    for (String id : sourceIds) {
+      remaining.remove(Long.valueOf(computeKey(id) | findIntervalS(id)));
+    }
+    return new ReportIntervals(remaining.stream().mapToLong(Long::longValue).toArray());
   }
 
   public boolean isEmpty() {

@@ -29,7 +29,7 @@ public interface TopologyChanges {
   List<Link> listLinks();
 
   /**
-   * Returns whether the file changes nothing but its links.
+   * Returns whether the file changes nothing but its links. A source keeps its report interval.
    *
    * @param graph has every view that a link names and the reachable views above those, each with
    *     only some of its sources and inputs

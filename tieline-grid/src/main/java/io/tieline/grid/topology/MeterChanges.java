@@ -160,11 +160,7 @@ public final class MeterChanges implements TopologyChanges {
     List<Transformer> transformers = GridGraph.extractTopology(graph).transformers();
     Set<String> meterIds = collectIds(transformers, Transformer::meterIds);
     // A new id must be compared with every present one, which only applyTo gets.
-    // A meter's report interval is a parameter of its transformer.
     return statedIntervalsS.isEmpty()
-        && transformers.stream()
-            .flatMap(old -> old.reportIntervalsS().keySet().stream())
-            .noneMatch(links::containsKey)
         && links.values().stream()
             .allMatch(link -> link.view() == null || meterIds.contains(link.source().id()))
         && transformers.stream()

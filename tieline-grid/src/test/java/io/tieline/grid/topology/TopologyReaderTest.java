@@ -35,9 +35,9 @@ class TopologyReaderTest {
     TopologyWriter.write(GridGraph.extractTopology(graph), output);
     assertThat(readText(output.toString())).isEqualTo(topology);
 
-    assertThat(applyChanges(graph, "m1,T2,\n"))
+    assertThat(applyChanges(graph, "m1,T2,\n", true))
         .containsExactly(Map.of(), Map.of("m1", 900, "m3", 60));
-    assertThat(applyChanges(graph, "m2,T1,15\nm3,T2,0\n"))
+    assertThat(applyChanges(graph, "m2,T1,15\nm3,T2,0\n", false))
         .containsExactly(Map.of("m1", 900, "m2", 15), Map.of());
     for (String text : List.of("-1", "86401", "15 min")) {
       assertThatIllegalArgumentException()
@@ -46,12 +46,12 @@ class TopologyReaderTest {
     }
   }
 
-  private List<Map<String, Integer>> applyChanges(Graph graph, String rows) throws IOException {
+  private List<Map<String, Integer>> applyChanges(Graph graph, String rows, boolean keepsViews) throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("changes.csv"), "meter_id,transformer_id,report_interval_s\n" + rows);
     MeterChanges changes = MeterChanges.read(file, List.of("a"), Map.of());
-    assertThat(changes.keepsViews(graph)).isFalse();
+    assertThat(changes.keepsViews(graph)).isEqualTo(keepsViews);
     return GridGraph.extractTopology(changes.applyTo(graph)).transformers().stream()
         .map(Transformer::reportIntervalsS)
         .toList();

@@ -3,9 +3,11 @@ package io.tieline.testkit.topology;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
+import io.tieline.api.ReportIntervals;
 import io.tieline.engine.catalog.placement.SiteDigests;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.topology.TopologyEditor;
@@ -19,6 +21,7 @@ import io.tieline.protocol.link.ViewStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -105,6 +108,40 @@ final class MeterChangeTest {
     assertThat(GridGraph.extractTopology(graph).transformers())
         .allSatisfy(transformer ->
             assertThat(transformer.reportIntervalsS()).containsOnlyKeys(transformer.meterIds()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReportIntervalFollowsItsMeter(boolean isCut) throws IOException {
+    TopologyFixture fixture = new TopologyFixture(3, Map.of(), true);
+    fixture.checksUpdates = false;
+    TopologyEditor editor = fixture.createEditor("a");
+    String intervals =
+        "meter_id,transformer_id,report_interval_s\nM0,T0,900\nM1,T0,60\nM2,T0,30\nM9,T3,15";
+    fixture.cluster.waitForResult(editor.applyPlan(planFile(fixture, editor, intervals)));
+    if (isCut) {
+      fixture.cluster.getNetwork().isolate("a");
+    }
+
+    editor = fixture.createEditor("a");
+    fixture.cluster.waitForResult(
+        editor.applyPlan(planFile(fixture, editor, "meter_id,transformer_id\nM0,T3\nM1,")));
+    fixture.getGateway("a").stop();
+    fixture.world.runFor(10_000 * MS);
+
+    assertThat(fixture.getFreshness("a", "meter/M0").status()).isEqualTo(ViewStatus.FRESH);
+    assertThat(fixture.getFreshness("a", "meter/M3").status()).isNotEqualTo(ViewStatus.FRESH);
+    Graph graph = fixture.cluster.waitForResult(editor.readTopology()).toGraph();
+    assertThat(graph.views())
+        .filteredOn(view -> !ReportIntervals.fromParameters(view.parameters()).isEmpty())
+        .extracting(view -> view.address().id(), view -> ReportIntervals.fromParameters(view.parameters()).appendTo(List.of()))
+        .containsExactlyInAnyOrder(
+            tuple("T0", encodeIntervals(Map.of("M2", 30))),
+            tuple("T3", encodeIntervals(Map.of("M0", 900, "M9", 15))));
+  }
+
+  private static List<Long> encodeIntervals(Map<String, Integer> intervalsS) {
+    return ReportIntervals.create(List.copyOf(intervalsS.keySet()), intervalsS).appendTo(List.of());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tieline.engine.topology.planning;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
+import io.tieline.api.ReportIntervals;
 import io.tieline.api.TopologyChanges.Link;
 import io.tieline.api.ViewDefinition;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the links of sources in a graph whose views all remain. */
@@ -35,6 +37,7 @@ public final class SourceRelinker {
       }
     }
     Set<ActorAddress> listedSources = Set.copyOf(unknownSources);
+    Map<ActorAddress, Integer> intervalsS = collectIntervals(graph, listedSources);
     Set<ActorAddress> addresses = new HashSet<>();
     List<ViewDefinition> views = new ArrayList<>();
     for (ViewDefinition view : graph.views()) {
@@ -52,11 +55,56 @@ public final class SourceRelinker {
           || linked.stream().anyMatch(source -> !source.type().equals(view.sourceType()))) {
         return null;
       }
-      views.add(replaceSources(view, view.sourceType(), ids));
+      views.add(
+          replaceSources(
+              view,
+              view.sourceType(),
+              ids,
+              relinkIntervals(view, listedSources, linked, intervalsS)));
     }
     return sourcesByView.isEmpty() && (allowsUnknownSources || unknownSources.isEmpty())
         ? new Graph(views)
         : null;
+  }
+
+  private static Map<ActorAddress, Integer> collectIntervals(
+      Graph graph, Set<ActorAddress> sources) {
+    Map<ActorAddress, Integer> intervalsS = new HashMap<>();
+    for (ViewDefinition view : graph.views()) {
+      ReportIntervals intervals = ReportIntervals.fromParameters(view.parameters());
+      if (!intervals.isEmpty()) {
+        selectIds(view, sources)
+            .forEach(id ->
+                intervalsS.put(
+                    new ActorAddress(view.sourceType(), id), intervals.findIntervalS(id)));
+      }
+    }
+    return intervalsS;
+  }
+
+  /** Returns the parameters of {@code view}, which may list only some of its sources. */
+  private static List<Long> relinkIntervals(
+      ViewDefinition view,
+      Set<ActorAddress> listedSources,
+      List<ActorAddress> linkedSources,
+      Map<ActorAddress, Integer> intervalsS) {
+    if (intervalsS.isEmpty()) {
+      return view.parameters();
+    }
+    return ReportIntervals.fromParameters(view.parameters())
+        .withoutSources(selectIds(view, listedSources))
+        .withSources(
+            linkedSources.stream()
+                .collect(
+                    Collectors.toMap(
+                        ActorAddress::id, source -> intervalsS.getOrDefault(source, 0))))
+        .appendTo(ReportIntervals.getOwnParameters(view.parameters()));
+  }
+
+  private static List<String> selectIds(ViewDefinition view, Set<ActorAddress> sources) {
+    return view.sourceIds().stream()
+        .filter(id -> sources.contains(new ActorAddress(view.sourceType(), id)))
+        .toList();
   }
 
   /** Links each key of {@code viewsBySource}, which {@code graph} must lack, to its view. */
@@ -69,18 +117,18 @@ public final class SourceRelinker {
       List<ActorAddress> sources = sourcesByView.getOrDefault(view.address(), List.of());
       List<String> ids = new ArrayList<>(view.sourceIds());
       sources.forEach(source -> ids.add(source.id()));
-      views.add(sources.isEmpty() ? view : replaceSources(view, sources.getFirst().type(), ids));
+      views.add(sources.isEmpty() ? view : replaceSources(view, sources.getFirst().type(), ids, view.parameters()));
     }
     return new Graph(views);
   }
 
   private static ViewDefinition replaceSources(
-      ViewDefinition view, String sourceType, List<String> ids) {
+      ViewDefinition view, String sourceType, List<String> ids, List<Long> parameters) {
     return new ViewDefinition(
         view.address(),
         view.site(),
         view.placementPath(),
-        view.parameters(),
+        parameters,
         sourceType,
         ids,
         view.inputs(),
