@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,9 @@ final class MqttDeferralSession {
   /** The time in which the main session learns that a connection has displaced it. */
   private static final long TAKEOVER_DELAY_NS = 2_000_000_000L;
 
+  /** A broker that has never answered this session after this time has refused it. */
+  private static final long CONNECT_TIMEOUT_NS = 10_000_000_000L;
+
   private final MqttSource.Options options;
   private final String clientId;
   private final String markTopic;
@@ -51,6 +55,10 @@ final class MqttDeferralSession {
   private final String failureEffect;
   private final Vertx vertx = MqttClients.createVertx();
   private final Context context = vertx.getOrCreateContext();
+
+  /** The requests without a reply. Connecting and subscribing count as one. */
+  private volatile AtomicInteger pendingRequestCount = new AtomicInteger();
+
   private volatile @Nullable Connection connection;
   private volatile long connectNs = System.nanoTime() - TAKEOVER_DELAY_NS;
   private volatile boolean subscribed;
@@ -78,6 +86,8 @@ final class MqttDeferralSession {
   void start() throws IOException {
     if (!started) {
       started = true;
+      connectNs = System.nanoTime();
+      pendingRequestCount = new AtomicInteger(1);
       MqttClientOptions clientOptions = MqttClients.createOptions(vertx, options, clientId);
       context.runOnContext(ignored -> openConnection(clientOptions));
     }
@@ -90,6 +100,11 @@ final class MqttDeferralSession {
   /** Returns whether the broker has given this client id a session of its own. */
   boolean hasOwnSession() {
     return subscribed && !sharesMainSession;
+  }
+
+  /** Returns whether the broker has yet to accept or refuse this session or a publication. */
+  boolean isWaitingForBroker() {
+    return pendingRequestCount.get() > 0 && (subscribed || System.nanoTime() - connectNs < CONNECT_TIMEOUT_NS);
   }
 
   boolean isKnownEmpty() {
@@ -107,6 +122,8 @@ final class MqttDeferralSession {
     }
     connectNs = System.nanoTime();
     largestBatchBytes = 0;
+    AtomicInteger requestCount = new AtomicInteger(1);
+    pendingRequestCount = requestCount;
     MqttClient client = MqttClient.create(vertx, clientOptions);
     DeferredBatches batches = new DeferredBatches(MAX_RECEIVED_BYTES);
     MqttAcknowledgements acknowledgements = new MqttAcknowledgements();
@@ -118,6 +135,7 @@ final class MqttDeferralSession {
         () -> {
           if (vertx.cancelTimer(pingTimerId) && !closed) {
             connection = null;
+            pendingRequestCount = new AtomicInteger();
             batches.close();
             vertx.setTimer(RECONNECT_DELAY_MS, timerId -> openConnection(clientOptions));
           }
@@ -130,8 +148,12 @@ final class MqttDeferralSession {
             client.disconnect();
           }
         })
-        .subscribeCompletionHandler(this::checkSubscription)
+        .subscribeCompletionHandler(reply -> {
+          checkSubscription(reply);
+          requestCount.decrementAndGet();
+        })
         .publishAckMessageHandler(reply -> {
+          requestCount.decrementAndGet();
           if (reply.code() != MqttPubAckReasonCode.SUCCESS) {
             reportFailure("the broker answers a publication with " + reply.code());
           }
@@ -140,14 +162,14 @@ final class MqttDeferralSession {
         .closeHandler(ignored -> closeTask.run())
         .connect(options.getPort(), options.broker().getHost())
         .onComplete(
-            reply -> onConnected(client, batches, reply),
+            reply -> onConnected(client, batches, requestCount, reply),
             cause -> {
               reportFailure(String.valueOf(cause.getMessage()));
               closeTask.run();
             });
   }
 
-  private void onConnected(MqttClient client, DeferredBatches batches, MqttConnAckMessage reply) {
+  private void onConnected(MqttClient client, DeferredBatches batches, AtomicInteger requestCount, MqttConnAckMessage reply) {
     // This message arrives here only if the session is the main one.
     client.publish(markTopic, Buffer.buffer(), MqttQoS.AT_MOST_ONCE, false, false);
     client.subscribe(topic, MqttQoS.AT_LEAST_ONCE.value());
@@ -160,8 +182,10 @@ final class MqttDeferralSession {
     connection =
         new Connection(
             batches,
-            payload ->
-                MqttClients.runIfConnected(context, client, () -> publishBatch(client, payload)),
+            payload -> {
+              requestCount.incrementAndGet();
+              MqttClients.runIfConnected(context, client, () -> publishBatch(client, payload));
+            },
             (int) packetBytes - PACKET_HEADER_BYTES - topic.getBytes(StandardCharsets.UTF_8).length,
             Math.clamp(quota, 1, MAX_UNCONFIRMED_COUNT));
     if (closed) {

@@ -207,7 +207,9 @@ public final class MqttSource implements Source {
           unknownSession.start();
         }
         unknownBatches.processBatches(
-            unknownSession.getConnection(), sink.getTopologyRevision(), System.nanoTime());
+            unknownSession.getConnection(),
+            () -> deferralSession.hasOwnSession() ? unknownSession.isWaitingForBroker() : deferralSession.isWaitingForBroker(),
+            sink.getTopologyRevision(), System.nanoTime());
         if (sink.resendRefusedEvents()) {
           switch (inbox.pollEntry(RECEIVE_TIMEOUT_MS)) {
             case MqttInbox.Connected connected -> handleConnection(connected);
@@ -215,8 +217,11 @@ public final class MqttSource implements Source {
               subscribed = true;
               deferralSession.start();
             }
-            case MqttInbox.Message message ->
-                deferrer.addMessage(writeMessage(message), System.nanoTime());
+            case MqttInbox.Message message -> {
+              // A message proves the subscription too, and a backlog precedes the SUBACK.
+              deferralSession.start();
+              deferrer.addMessage(writeMessage(message), System.nanoTime());
+            }
             case null -> {}
           }
           if (subscribed) {

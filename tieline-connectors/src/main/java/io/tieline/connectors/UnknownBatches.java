@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,10 @@ final class UnknownBatches {
     boolean writeBatch(byte[] payload, Delivery delivery) throws InterruptedException;
   }
 
-  /** A broker that has not stored an event by then must not hold back the later messages. */
+  /**
+   * A broker that refuses or drops the batches for this long must not hold back the later messages.
+   * The time in which it has not replied does not count, because that is no refusal.
+   */
   static final long STORE_TIMEOUT_NS = 3_000_000_000L;
 
   private static final long TRANSFER_INTERVAL_NS = 50_000_000L;
@@ -63,6 +67,7 @@ final class UnknownBatches {
   private long nextBatchId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
   private long storedBytes;
   private long postponedNs;
+  private long previousCallNs;
 
   /** When no event waited, or the last transfer ended. */
   private long progressNs;
@@ -92,6 +97,7 @@ final class UnknownBatches {
     this.maxBatchCount = maxBatchCount;
     this.maxBytes = maxBytes;
     progressNs = nowNs;
+    previousCallNs = nowNs;
     nextRoundNs = nowNs;
   }
 
@@ -107,7 +113,7 @@ final class UnknownBatches {
   }
 
   void processBatches(
-      MqttDeferralSession.@Nullable Connection current, long topologyRevision, long nowNs)
+      MqttDeferralSession.@Nullable Connection current, BooleanSupplier isWaitingForBroker, long topologyRevision, long nowNs)
       throws InterruptedException {
     if (connection != null && connection.batches().isClosed()) {
       // The next connection gets the stored batches again.
@@ -122,7 +128,8 @@ final class UnknownBatches {
       }
     }
     connection = connection == null ? current : connection;
-    storeEvents(nowNs);
+    storeEvents(isWaitingForBroker, nowNs);
+    previousCallNs = nowNs;
     if (connection != null) {
       receiveBatches(connection, nowNs);
       continueRound(topologyRevision, nowNs);
@@ -130,7 +137,7 @@ final class UnknownBatches {
     }
   }
 
-  private void storeEvents(long nowNs) {
+  private void storeEvents(BooleanSupplier isWaitingForBroker, long nowNs) {
     if (!postponedEvents.isEmpty() && nowNs - postponedNs >= STORE_TIMEOUT_NS) {
       requeueEvents(postponedEvents);
       postponedEvents.clear();
@@ -147,6 +154,8 @@ final class UnknownBatches {
       transfer = null;
       failing = false;
       progressNs = nowNs;
+    } else if (isWaitingForBroker.getAsBoolean()) {
+      progressNs += Math.min(nowNs - previousCallNs, nowNs - progressNs);
     } else if (nowNs - progressNs >= (failing ? 4 * TRANSFER_INTERVAL_NS : STORE_TIMEOUT_NS)) {
       abandonEvents((transfer == null ? startTransfer() : transfer).events(), nowNs);
       if (connection != null) {

@@ -50,6 +50,17 @@ class MqttStallTest extends ClusterTestBase {
     }
   }
 
+  @Test
+  void opensTheSecondSessionWhileABacklogPrecedesTheSubAck() throws Exception {
+    try (ScriptedMqttBroker broker = new ScriptedMqttBroker(2, 0)) {
+      broker.answersSubscription = false;
+      RunningSource source = startSource(broker);
+      waitUntil(() -> assertThat(broker.acknowledgedCount).hasValue(2));
+      assertThat(broker.readSecondConnect(Duration.ofSeconds(30))).endsWith("test-deferred");
+      source.stop();
+    }
+  }
+
   /** An expected failure: without a session for deferred events, a full window stops the source. */
   @Test
   void passesAStalledMessageWithoutASecondSession() throws Exception {

@@ -59,6 +59,9 @@ final class ScriptedMqttBroker implements AutoCloseable {
   /** Whether the first connection ends in the payload of its first message. */
   volatile boolean truncatesFirstMessage;
 
+  /** False stands for a SUBACK behind a backlog that the source cannot finish. */
+  volatile boolean answersSubscription = true;
+
   volatile String firstMeterId = "M1";
 
   private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
@@ -84,6 +87,16 @@ final class ScriptedMqttBroker implements AutoCloseable {
     Socket current = socket;
     if (current != null) {
       current.close();
+    }
+  }
+
+  /** Refuses a connection beside the one that is being served, and returns its CONNECT packet. */
+  String readSecondConnect(Duration timeout) throws IOException {
+    server.setSoTimeout((int) timeout.toMillis());
+    try (Socket second = server.accept()) {
+      DataInputStream input = new DataInputStream(second.getInputStream());
+      input.readUnsignedByte();
+      return new String(input.readNBytes(input.readUnsignedByte()), StandardCharsets.ISO_8859_1);
     }
   }
 
@@ -122,7 +135,9 @@ final class ScriptedMqttBroker implements AutoCloseable {
         }
         case SUBSCRIBE -> {
           subscriptionCount.incrementAndGet();
-          output.write(new byte[] {(byte) SUBACK, 5, body[0], body[1], 0, 1, 1});
+          if (answersSubscription) {
+            output.write(new byte[] {(byte) SUBACK, 5, body[0], body[1], 0, 1, 1});
+          }
         }
         case PUBLISH_QOS_1 -> {
           int idOffset = Short.BYTES + body[1];

@@ -23,6 +23,7 @@ final class UnknownBatchesTest {
       new UnknownBatches(codec, this::writeBatch, losses::add, MAX_BATCH_COUNT, 1 << 20, 0);
   private MqttDeferralSession.Connection connection = createConnection();
   private boolean storesBatches = true;
+  private boolean isWaitingForBroker;
   private int acknowledgedCount;
   private long topologyRevision;
   private long nowNs;
@@ -58,12 +59,14 @@ final class UnknownBatchesTest {
 
   private void runFor(long durationMs) throws InterruptedException {
     for (long endNs = nowNs + durationMs * 1_000_000; nowNs < endNs; nowNs += 20_000_000) {
-      batches.processBatches(connection, topologyRevision, nowNs);
+      batches.processBatches(connection, () -> isWaitingForBroker, topologyRevision, nowNs);
       if (storesBatches) {
         storedPayloads.addAll(publishedPayloads);
         publishedPayloads.forEach(this::deliverPayload);
       }
-      publishedPayloads.clear();
+      if (!isWaitingForBroker) {
+        publishedPayloads.clear();
+      }
     }
   }
 
@@ -104,6 +107,25 @@ final class UnknownBatchesTest {
 
     assertThat(acknowledgedCount).isOne();
     assertThat(losses).containsExactly("the broker has not stored 1 of them");
+  }
+
+  @Test
+  void aBrokerThatRepliesLateLosesNothing() throws InterruptedException {
+    storesBatches = false;
+    isWaitingForBroker = true;
+    addEvent("A");
+    runFor(10_000);
+    addEvent("A");
+    runFor(10_000);
+    assertThat(acknowledgedCount).isZero();
+
+    storesBatches = true;
+    isWaitingForBroker = false;
+    runFor(200);
+    addSource("A");
+
+    assertThat(savedIds).containsExactly("A", "A");
+    assertThat(losses).isEmpty();
   }
 
   @Test
