@@ -15,7 +15,7 @@ is written, and before a refused event is resent. The check extends the look-up,
 **Limit**, from reading. A refused event, which needs a full buffer, does not wait for the query of removals, because its feed would pass it. If a newer event has already found the meter, it is written.
 
 **Cost.** Ten more requests a second to each catalog while a source receives messages. A look-up whose events have waited for a second takes up to 100 ms and a round trip longer. After a topology change it also
-waits for that query: about 4 s while a site is unreachable. Deferred batches have the version 2.
+waits for that query, [at most 400 ms for an unreachable site](sources-1-addition-stalls-healthy-feed.md). Deferred batches have the version 2.
 
 **Tests.** `MqttDeferralTest.aReaddedMeterGetsNoDeferredReadingOfItsFormerDevice` and the test after it, and `ReaddedSourcesTest`. `connectors/mqtt_deferred_readings_of_readded_meter.py`, and
 `connectors/brokers_1_kafka_replay_of_rejected_records.py --unreachable-site`.

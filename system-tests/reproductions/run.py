@@ -17,6 +17,7 @@ import time
 SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
 LOG_DIRECTORY = pathlib.Path("target/reproductions")
 TIMEOUT_S = 600
+FAILURE_LOG_LENGTH = 3_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -56,7 +57,8 @@ def run_script(command: str, issue: KnownIssue | None) -> bool:
             [SCRIPT_DIRECTORY / "isolate", "timeout", "--signal=INT", "--kill-after=60", str(TIMEOUT_S),
              sys.executable, "-B", SCRIPT_DIRECTORY / path, *arguments],
             stdin=subprocess.DEVNULL, stdout=log_file, stderr=subprocess.STDOUT).returncode
-    last_line = log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+    log_text = log_path.read_text(errors="replace").strip()
+    last_line = log_text.rpartition("\n")[2]
     if exit_code == 0 and issue is None:
         outcome = "passed"
     elif exit_code == 0 and issue is not None:
@@ -66,6 +68,8 @@ def run_script(command: str, issue: KnownIssue | None) -> bool:
     else:
         outcome = "FAILED"
     print(f"{outcome}: {command} ({time.monotonic() - start_s:.0f} s): {last_line[:200]}", flush=True)
+    if outcome == "FAILED":
+        print(log_text[-FAILURE_LOG_LENGTH:], flush=True)
     return not outcome.startswith("FAILED")
 
 

@@ -64,8 +64,9 @@ public final class AdminSession implements AutoCloseable {
   }
 
   /**
-   * Sends an idempotent request to a node that has answered by HTTP, and repeats it after a failure.
-   * On busy cores, loading the transport's classes can use up the timeout of a first request.
+   * Sends an idempotent request to a node that has answered by HTTP, and repeats it after a
+   * failure. On busy cores, loading the transport's classes can use up the timeout of a first
+   * request.
    */
   public <T> T runRequest(Function<AdminClient, CompletableFuture<T>> request)
       throws IOException, InterruptedException {

@@ -3,10 +3,10 @@ package io.tieline.admin;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.tieline.client.transport.Credentials;
 import io.tieline.protocol.cluster.MapCopy;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.control.ControlServer;
-import io.tieline.client.transport.Credentials;
 import io.tieline.transport.NettyLoop;
 import io.tieline.transport.TransportOptions;
 import java.io.IOException;
@@ -42,7 +42,8 @@ final class AdminSessionTest {
       String url = "http://" + HOST + ":" + http.getAddress().getPort();
       byte[] body =
           """
-          {"node": {"name": "a-1", "site": "a", "address": "%s", "http_url": "%s"}}"""
+          {"node": {"name": "a-1", "site": "a", "address": "%s", "http_url": "%s"}}\
+          """
               .formatted(endpoint, url)
               .getBytes(StandardCharsets.UTF_8);
       http.createContext(

@@ -104,7 +104,8 @@ final class MqttDeferralSession {
 
   /** Returns whether the broker has yet to accept or refuse this session or a publication. */
   boolean isWaitingForBroker() {
-    return pendingRequestCount.get() > 0 && (subscribed || System.nanoTime() - connectNs < CONNECT_TIMEOUT_NS);
+    return pendingRequestCount.get() > 0
+        && (subscribed || System.nanoTime() - connectNs < CONNECT_TIMEOUT_NS);
   }
 
   boolean isKnownEmpty() {
@@ -169,7 +170,11 @@ final class MqttDeferralSession {
             });
   }
 
-  private void onConnected(MqttClient client, DeferredBatches batches, AtomicInteger requestCount, MqttConnAckMessage reply) {
+  private void onConnected(
+      MqttClient client,
+      DeferredBatches batches,
+      AtomicInteger requestCount,
+      MqttConnAckMessage reply) {
     // This message arrives here only if the session is the main one.
     client.publish(markTopic, Buffer.buffer(), MqttQoS.AT_MOST_ONCE, false, false);
     client.subscribe(topic, MqttQoS.AT_LEAST_ONCE.value());

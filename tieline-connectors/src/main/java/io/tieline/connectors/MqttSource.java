@@ -208,8 +208,12 @@ public final class MqttSource implements Source {
         }
         unknownBatches.processBatches(
             unknownSession.getConnection(),
-            () -> deferralSession.hasOwnSession() ? unknownSession.isWaitingForBroker() : deferralSession.isWaitingForBroker(),
-            sink.getTopologyRevision(), System.nanoTime());
+            () ->
+                deferralSession.hasOwnSession()
+                    ? unknownSession.isWaitingForBroker()
+                    : deferralSession.isWaitingForBroker(),
+            sink.getTopologyRevision(),
+            System.nanoTime());
         if (sink.resendRefusedEvents()) {
           switch (inbox.pollEntry(RECEIVE_TIMEOUT_MS)) {
             case MqttInbox.Connected connected -> handleConnection(connected);

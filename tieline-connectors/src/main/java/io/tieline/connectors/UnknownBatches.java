@@ -113,7 +113,10 @@ final class UnknownBatches {
   }
 
   void processBatches(
-      MqttDeferralSession.@Nullable Connection current, BooleanSupplier isWaitingForBroker, long topologyRevision, long nowNs)
+      MqttDeferralSession.@Nullable Connection current,
+      BooleanSupplier isWaitingForBroker,
+      long topologyRevision,
+      long nowNs)
       throws InterruptedException {
     if (connection != null && connection.batches().isClosed()) {
       // The next connection gets the stored batches again.

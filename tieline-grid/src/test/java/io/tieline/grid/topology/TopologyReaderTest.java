@@ -46,7 +46,8 @@ class TopologyReaderTest {
     }
   }
 
-  private List<Map<String, Integer>> applyChanges(Graph graph, String rows, boolean keepsViews) throws IOException {
+  private List<Map<String, Integer>> applyChanges(Graph graph, String rows, boolean keepsViews)
+      throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("changes.csv"), "meter_id,transformer_id,report_interval_s\n" + rows);

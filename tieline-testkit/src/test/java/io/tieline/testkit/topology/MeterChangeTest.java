@@ -134,7 +134,9 @@ final class MeterChangeTest {
     Graph graph = fixture.cluster.waitForResult(editor.readTopology()).toGraph();
     assertThat(graph.views())
         .filteredOn(view -> !ReportIntervals.fromParameters(view.parameters()).isEmpty())
-        .extracting(view -> view.address().id(), view -> ReportIntervals.fromParameters(view.parameters()).appendTo(List.of()))
+        .extracting(
+            view -> view.address().id(),
+            view -> ReportIntervals.fromParameters(view.parameters()).appendTo(List.of()))
         .containsExactlyInAnyOrder(
             tuple("T0", encodeIntervals(Map.of("M2", 30))),
             tuple("T3", encodeIntervals(Map.of("M0", 900, "M9", 15))));

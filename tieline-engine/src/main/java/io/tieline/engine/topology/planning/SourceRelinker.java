@@ -117,7 +117,10 @@ public final class SourceRelinker {
       List<ActorAddress> sources = sourcesByView.getOrDefault(view.address(), List.of());
       List<String> ids = new ArrayList<>(view.sourceIds());
       sources.forEach(source -> ids.add(source.id()));
-      views.add(sources.isEmpty() ? view : replaceSources(view, sources.getFirst().type(), ids, view.parameters()));
+      views.add(
+          sources.isEmpty()
+              ? view
+              : replaceSources(view, sources.getFirst().type(), ids, view.parameters()));
     }
     return new Graph(views);
   }
