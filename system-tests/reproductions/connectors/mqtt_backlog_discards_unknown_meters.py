@@ -8,7 +8,6 @@ Expected: every reading of NEW is saved. --control publishes the same messages w
 import contextlib
 import json
 import os
-import sys
 import time
 
 from harness import (IS_CONTROL, QUEUE_LIMIT, TIELINE, TOPOLOGY_HEADER, MqttPublisher, allocate_port, create_reading, get_field, get_unix_ms,

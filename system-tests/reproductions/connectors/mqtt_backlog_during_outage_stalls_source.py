@@ -6,9 +6,7 @@ Expected: the readings of meter A in site-a are saved, and Ta is fresh (CON-2). 
 """
 import contextlib
 import json
-import os
 import signal
-import sys
 import time
 
 from harness import (IS_CONTROL, QUEUE_LIMIT, TIELINE, MqttPublisher, allocate_port, create_reading, get_field, get_unix_ms, get_view,
