@@ -87,6 +87,9 @@ export declare class Client {
     private groups;
     private socket;
     private timer;
+    /** True from the creation of a WebSocket until it opens. */
+    private handshakeIncomplete;
+    private checkingHealth;
     private socketUrlIndex;
     private requestUrlIndex;
     private nextId;
@@ -122,6 +125,8 @@ export declare class Client {
     private createUrl;
     private readCopy;
     private checkConnection;
+    /** A browser delays each WebSocket by more after every failed one, up to a minute. Failed HTTP requests cause no delay. */
+    private connectWhenHealthy;
     private connect;
     /** Sends few frames, because a node answers each frame that has a refused subscription with a frame. */
     private sendSubscriptions;

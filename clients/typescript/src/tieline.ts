@@ -126,6 +126,7 @@ const UPTIME_RESOLUTION_MS = 10;
 const SILENCE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
+const HEALTH_CHECK_INTERVAL_MS = 500;
 const FOLLOW_WAIT_MS = 4000;
 const FOLLOW_RETRY_DELAY_MS = 1000;
 /** At three bytes per character, a frame stays within the 64 KiB that every node accepts. */
@@ -212,6 +213,9 @@ export class Client {
   private groups = new Map<string, { proof: Proof }>();
   private socket: WebSocket | null = null;
   private timer: ReturnType<typeof setInterval> | undefined;
+  /** True from the creation of a WebSocket until it opens. */
+  private handshakeIncomplete = false;
+  private checkingHealth = false;
   private socketUrlIndex = 0;
   private requestUrlIndex = 0;
   private nextId = 1;
@@ -390,13 +394,28 @@ export class Client {
   }
 
   private checkConnection(): void {
-    if (this.socket === null || this.clock.readMs() > this.deadlineMs) {
-      this.socketUrlIndex++;
-      this.connect();
-    }
+    if (this.checkingHealth || (this.socket !== null && this.clock.readMs() <= this.deadlineMs)) return;
+    this.socketUrlIndex++;
+    // A page can send HTTP requests only to its own origin.
+    const isOwnOrigin = this.urls.every((url) => new URL(url).origin === globalThis.location?.origin);
+    if (this.handshakeIncomplete && isOwnOrigin) void this.connectWhenHealthy();
+    else this.connect();
   }
 
-  private connect(): void {
+  /** A browser delays each WebSocket by more after every failed one, up to a minute. Failed HTTP requests cause no delay. */
+  private async connectWhenHealthy(): Promise<void> {
+    this.disconnect();
+    this.checkingHealth = true;
+    const options: RequestInit = { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), priority: "high" };
+    const response = await fetch(this.createUrl("/healthz", 0), options).catch(() => null);
+    // A proxy answers 5xx for a node that is down, and may answer 4xx for a path that it does not forward.
+    if (response === null || response.status >= 500)
+      await new Promise((resolve) => setTimeout(resolve, HEALTH_CHECK_INTERVAL_MS));
+    else if (this.timer !== undefined && this.socket === null) this.connect(REQUEST_TIMEOUT_MS);
+    this.checkingHealth = false;
+  }
+
+  private connect(timeoutMs = CONNECT_TIMEOUT_MS): void {
     this.disconnect();
     const url = this.createUrl("/v1/links", this.socketUrlIndex);
     url.protocol = url.protocol.replace("http", "ws");
@@ -405,8 +424,10 @@ export class Client {
     this.socket = socket;
     this.groups = new Map();
     this.retryTimesMs.clear();
-    this.deadlineMs = this.clock.readMs() + CONNECT_TIMEOUT_MS;
+    this.deadlineMs = this.clock.readMs() + timeoutMs;
+    this.handshakeIncomplete = true;
     socket.onopen = () => {
+      this.handshakeIncomplete = false;
       this.send([{ type: "credit", token_ms: this.clock.readMs() }]);
       this.sendSubscriptions(this.copies.keys());
     };

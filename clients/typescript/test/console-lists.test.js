@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import { basename, extname, join } from "node:path";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 import { WebSocketServer } from "ws";
-import { launchBrowser } from "./browser.js";
+import { DESKTOP_VIEWPORT, launchBrowser } from "./browser.js";
 import { directory, root, waitUntil } from "./local-cluster.js";
 
 const OUTAGES = '[aria-label="Outages"]';
@@ -14,13 +14,14 @@ const CONTENT_TYPES = { ".html": "text/html", ".js": "text/javascript", ".css": 
 
 let browser;
 let server;
+let webSockets;
 /** The scripted node's state. */
 let node;
 
 function listMatches(name, { searchParams }) {
-  const matches = (node.matchesByQuery[name.replace("grouped_", "")] ?? []).filter(({ view }) =>
-    view.slice(view.indexOf("/") + 1).includes(searchParams.get("search") ?? ""),
-  );
+  const matches = (node.matchesByQuery[name.replace("grouped_", "")] ?? [])
+    .filter(({ view }) => view.slice(view.indexOf("/") + 1).includes(searchParams.get("search") ?? ""))
+    .filter(({ ancestors }) => ancestors?.includes(searchParams.get("view")) ?? true);
   const start = Number(searchParams.get("cursor"));
   const end = start + Number(searchParams.get("limit"));
   return {
@@ -37,6 +38,11 @@ function createReply(url) {
     node.historyUrls.push(url);
     return { step_ms: 10_000, samples: node.samples, unreachable_sites: node.unreachableSites };
   }
+  if (url.pathname.startsWith("/v1/readings/")) {
+    const [start, limit] = ["cursor", "limit"].map((name) => Number(url.searchParams.get(name)));
+    const next_cursor = start + limit < node.readings.length ? String(start + limit) : null;
+    return { readings: node.readings.slice(start, start + limit), next_cursor };
+  }
   const replies = {
     "/v1/events": {
       events: node.events
@@ -47,6 +53,8 @@ function createReply(url) {
       unreachable_sites: node.unreachableSites,
     },
     "/v1/cluster": {
+      role: node.role,
+      now_unix_ms: Date.now(),
       node: { name: "a-1", site: "a" },
       nodes: [{ site: "a" }, { site: "b" }],
       sites: ["a", "b"],
@@ -57,7 +65,8 @@ function createReply(url) {
       rules: url.search ? node.wildcardStates : node.rules,
       removed_rules: node.removedRules,
       wildcard_rules: node.wildcardRules,
-      inhibits: [],
+      inhibits: node.inhibits,
+      next_cursor: url.search ? node.nextRuleCursor : null,
       unreachable_sites: node.unreachableRuleSites,
     },
     "/v1/views/region": {
@@ -69,10 +78,10 @@ function createReply(url) {
   return (
     replies[url.pathname] ?? {
       parents,
-      inputs: [],
-      readings: [],
+      inputs: node.inputsByView[decodeURIComponent(url.pathname).replace("/v1/inputs/", "")] ?? [],
+      ...node.meterRead,
       sites: node.sites,
-      decisions: [],
+      decisions: node.decisions,
       feeds: [],
       unreachable_sites: [],
     }
@@ -81,12 +90,19 @@ function createReply(url) {
 
 function handleRequest(request, response) {
   const url = new URL(request.url, "http://127.0.0.1");
-  if (!url.pathname.startsWith("/v1/")) {
+  const status = node.selectStatus(url);
+  if (status !== 200) {
+    response.writeHead(status).end('{"detail": "scripted failure"}');
+  } else if (url.pathname === "/healthz") {
+    response.end("{}");
+  } else if (!url.pathname.startsWith("/v1/")) {
     const name = basename(url.pathname) || "index.html";
     response.setHeader("Content-Type", CONTENT_TYPES[extname(name)]);
     const library = url.pathname.startsWith("/webjars/uplot/");
     const source = library ? "clients/typescript/node_modules/uplot/dist" : "tieline-grid/src/main/resources/console";
     response.end(readFileSync(join(root, source, name)));
+  } else if (node.delayedReplies && url.pathname.startsWith("/v1/queries/grouped_outages")) {
+    node.delayedReplies.push(() => response.end(JSON.stringify(createReply(url))));
   } else if (!node.paused) {
     response.end(JSON.stringify(createReply(url)));
   }
@@ -125,7 +141,8 @@ function setOutages(...numbers) {
 
 before(async () => {
   server = createServer(handleRequest).listen(0, "127.0.0.1");
-  new WebSocketServer({ server }).on("connection", serveLinks);
+  const verifyClient = () => node.selectStatus(new URL("http://127.0.0.1/v1/links")) === 200;
+  webSockets = new WebSocketServer({ server, verifyClient }).on("connection", serveLinks);
   await once(server, "listening");
   browser = await launchBrowser("chromium");
 });
@@ -145,7 +162,13 @@ beforeEach(async () => {
     rules: [],
     removedRules: [],
     unreachableRuleSites: [],
+    inhibits: [],
+    decisions: [],
+    readings: [],
+    inputsByView: {},
+    selectStatus: () => 200,
   };
+  await browser.page.setViewport(DESKTOP_VIEWPORT);
   await browser.page.goto("about:blank");
   server.closeAllConnections();
   await browser.page.goto(`http://127.0.0.1:${server.address().port}`);
@@ -409,4 +432,222 @@ test("a long id does not push an overload's last column out of its panel", async
     (table) => table.scrollWidth - table.clientWidth,
   );
   assert.equal(overflowPx, 0);
+});
+
+const TIMELINE_ROWS = '[aria-label="Timeline"] tbody tr';
+const TREND_SUMMARY = '[aria-label="Trend"] .summary';
+const RULES = '[aria-label="Rules"]';
+const WILDCARD_RULE = { ...SHED_RULE, view: "transformer/*", shed_above: 1, view_count: 9, unknown_count: 0 };
+
+function createTransformerEvents(type, values) {
+  return values.map((value, index) => ({
+    id: `${type}-${index}`,
+    type,
+    view: `transformer/T${index}`,
+    unix_ms: Date.now() + index,
+    value: { parent_view: "substation/S1", ...value },
+  }));
+}
+
+async function reloadAsDispatcher() {
+  node.role = "dispatcher";
+  await browser.page.reload();
+}
+
+async function clickButton(label) {
+  await browser.waitForText(`[aria-label="${label}"]`, /./);
+  await browser.page.$eval(`[aria-label="${label}"]`, (button) => button.click());
+}
+
+test("a timeline row has the range of its durations, and joins no different decisions", async () => {
+  node.events = createTransformerEvents(
+    "outage_end",
+    [8100, 91_000, 90_000].map((duration_ms) => ({ duration_ms })),
+  );
+  await browser.waitForText(TIMELINE_ROWS, /at 3 of its transformers · after 8.1 s to 91.0 s$/);
+  const decisions = ["shed", "shed", "restore"].map((action) => ({ rule: "r1", action }));
+  node.events.push(...createTransformerEvents("decision", decisions));
+  await browser.waitForText(TIMELINE_ROWS, /T2 r1 · restore\n.*at 2 of its transformers · r1 · shed\n/);
+});
+
+test("a trend marks its degraded interval", async () => {
+  const startMs = Date.now() - 600_000;
+  node.samples = Array.from({ length: 60 }, (_, index) => ({
+    unix_ms: startMs + 10_000 * index,
+    ...{ min: 44_000, mean: 44_000, max: 44_000, status: index >= 20 && index < 40 ? "degraded" : "fresh" },
+  }));
+  await browser.openPage("view=substation/S1");
+  await browser.waitForText(TREND_SUMMARY, /▲ Degraded, so values may be held, and shaded amber: .* to /);
+  await waitUntil(async () => (await listChartColors(0.5)) === "red,blue");
+  assert.equal(await listChartColors(0.15), "blue");
+});
+
+for (const [clock, clockErrorMs] of Object.entries({ correct: 0, wrong: 5 * 3_600_000 })) {
+  test(`the trend of a meter with a ${clock} clock has its current readings, and not yesterday's backfill`, async () => {
+    const createReading = (savedAgeMs, delayMs, power_w) => {
+      const saved_unix_ms = Date.now() - savedAgeMs;
+      return { saved_unix_ms, timestamp_ms: saved_unix_ms - delayMs - clockErrorMs, power_w };
+    };
+    node.readings = [
+      createReading(60_000, 0, 900),
+      ...Array.from({ length: 10_001 }, (_, index) => createReading(30_000, 86_400_000 - index, 20_000)),
+      createReading(0, 0, 1000),
+    ];
+    node.meterRead = { status: "fresh", value: node.readings.at(-1) };
+    await browser.openPage("view=meter/M1");
+    await browser.waitForText(TREND_SUMMARY, /^From 900 W to 1.00 kW\. .* dated outside it: 10,001\.$/);
+  });
+}
+
+test("the trend of a silent meter draws no backfill as present load", async () => {
+  node.readings = [{ saved_unix_ms: Date.now(), timestamp_ms: Date.now() - 86_400_000, power_w: 20_000 }];
+  node.meterRead = { status: "degraded", value: node.readings[0] };
+  await browser.openPage("view=meter/M1");
+  await browser.waitForText(TREND_SUMMARY, /^Nothing is recorded in this range yet\. .* dated outside it: 1\.$/);
+});
+
+test("the page of a substation or region lists the sheds below it, and says when it may lack some", async () => {
+  node.inputsByView["region_local/R1@a"] = ["substation/S1"];
+  node.matchesByQuery.transformers = [
+    { view: "transformer/T1", ancestors: ["substation/S1", "region/R1"], value: {} },
+    { view: "transformer/T2", ancestors: ["substation/S2"], value: {} },
+  ];
+  node.rules = [{ ...SHED_RULE, name: "r2", view: "substation/S1" }];
+  node.wildcardRules = [{ ...WILDCARD_RULE, shed_count: 2 }];
+  node.wildcardStates = ["T1", "T2"].map((id) => ({ ...SHED_RULE, view: `transformer/${id}` }));
+  for (const view of ["substation/S1", "region/R1"]) {
+    await browser.openPage(`view=${view}`);
+    await browser.waitForText(RULES, /^Rules 2 Rule .* r1 transformer\/T1 ■ SHED .* r2 substation\/S1 ■ SHED/);
+  }
+  node.nextRuleCursor = "1";
+  await browser.waitForText(RULES, /^Rules ≥ 2 ■ INCOMPLETE: too many views/);
+});
+
+test("an incomplete list of substations is requested again sooner than a complete one", async () => {
+  node.inputsByView["region_local/R1@b"] = ["substation/S2"];
+  node.selectStatus = ({ pathname }) => (pathname.endsWith("R1%40b") ? 503 : 200);
+  await browser.openPage("view=region/R1");
+  await browser.waitForText('[aria-label="Substations"]', /INCOMPLETE: no answer from b/);
+  node.selectStatus = () => 200;
+  const healMs = performance.now();
+  await browser.waitForText('[aria-label="Substations"]', /^Substations 1 View .*substation\/S2/);
+  // The intervals are 3 s and 30 s.
+  assert.ok(performance.now() - healMs < 25_000);
+});
+
+test("a list keeps its page through slow replies, and when the browser goes back to it", async () => {
+  setOutages(...Array.from({ length: 250 }, (_, index) => index));
+  const clickPager = (child) => browser.page.$eval(`${OUTAGES} button:${child}-of-type`, (button) => button.click());
+  const waitForFirstRow = (number) =>
+    browser.waitForText(`${OUTAGES} tbody a`, new RegExp(`^transformer/T${number}\n`));
+  for (const number of [0, 50]) {
+    await waitForFirstRow(number);
+    await clickPager("last");
+  }
+  await waitForFirstRow(100);
+  node.delayedReplies = [];
+  await clickPager("first");
+  await clickPager("last");
+  await waitUntil(() => node.delayedReplies.length >= 2);
+  setOutages(...Array.from({ length: 251 }, (_, index) => index));
+  for (const sendReply of node.delayedReplies) sendReply();
+  node.delayedReplies = null;
+  assert.match(await browser.waitForText(OUTAGES, /^Outages 251/), /Page 3 of 6.*? transformer\/T100 /);
+  await browser.followLink("transformer/T100");
+  await browser.page.evaluate(() => history.back());
+  await browser.waitForText("h1", /^$/);
+  await waitForFirstRow(100);
+});
+
+test("an unavailable node gets one WebSocket handshake, because browsers delay those that follow failures", async () => {
+  await browser.waitForText(".sites .card:first-child", /this site/);
+  const paths = [];
+  node.selectStatus = ({ pathname }) => {
+    if (["/healthz", "/v1/links"].includes(pathname)) paths.push(pathname);
+    return 502;
+  };
+  for (const socket of webSockets.clients) socket.terminate();
+  await waitUntil(() => paths.length >= 4);
+  assert.deepEqual(paths.slice(1, 4), ["/healthz", "/healthz", "/healthz"]);
+  await browser.waitForText("[role=alert]", /^The server does not answer/);
+  node.selectStatus = () => 200;
+  await browser.waitForText(".sites .card:first-child", /this site/);
+});
+
+test("long reasons and ids leave every column in view at 1280 px", async () => {
+  const [view, reason] = [`transformer/${"X".repeat(128)}`, "crew on site ".repeat(11)];
+  const decision = { rule: "protect-feeders", action: "shed", view, reason, operator: "alice" };
+  node.inhibits = [{ ...decision, id: "1", since_unix_ms: 1 }];
+  node.decisions = [{ ...decision, id: "1", decided_unix_ms: 1, outcome: "acknowledged", field: "power_w", value: 1 }];
+  node.events = [{ id: "1", type: "operator_action", view, unix_ms: 1, value: decision }];
+  node.rules = [{ ...SHED_RULE, view }];
+  node.wildcardRules = [{ ...WILDCARD_RULE, below: view, shed_count: 1 }];
+  node.matchesByQuery.unreachable_transformers = [{ view, lost_feed: view, since_unix_ms: 1, value: {} }];
+  await browser.page.setViewport({ width: 1280, height: 800 });
+  await reloadAsDispatcher();
+  await waitUntil(async () => (await browser.listTexts("tbody tr")).filter((text) => text.includes(view)).length === 6);
+  await browser.saveScreenshot("long-texts");
+  const clippedPanels = await browser.page.$$eval(".table", (tables) =>
+    tables.filter((table) => table.scrollWidth > table.clientWidth).map((table) => table.parentElement.ariaLabel),
+  );
+  assert.deepEqual(clippedPanels, []);
+});
+
+test("the sign-in form works after a token is refused while a dialog is open", async () => {
+  await reloadAsDispatcher();
+  await clickButton("Inhibit all rules");
+  node.selectStatus = () => 401;
+  await browser.waitForText("#sign-in", /token/);
+  await browser.page.click("input[name=token]");
+  assert.equal(await browser.page.evaluate(() => document.activeElement.getAttribute("name")), "token");
+});
+
+test("a wildcard restore states its number of views, and a double click on Confirm leaves its result open", async () => {
+  node.wildcardRules = [{ ...WILDCARD_RULE, shed_count: 5, unknown_count: 2 }];
+  await reloadAsDispatcher();
+  await clickButton("Restore r1 on transformer/*");
+  await browser.page.type("input[name=reason]", "the peak is over");
+  const [effect] = await browser.listTexts("#action-effect");
+  await browser.page.click("#action-confirm");
+  await browser.waitForText("#action-result", /restores have started/);
+  await browser.page.$eval("#action-close", (button) => button.dispatchEvent(new MouseEvent("click", { detail: 2 })));
+  assert.deepEqual(await browser.listTexts("#action-close"), ["Close"]);
+  assert.match(effect, /shed or unknown, in the sites that answer: 7\./);
+});
+
+test("the row of a transformer with the id '*' has no button, which would act on all transformers", async () => {
+  node.wildcardRules = [{ ...WILDCARD_RULE, shed_count: 1 }];
+  node.wildcardStates = [{ ...SHED_RULE, view: "transformer/*" }];
+  await reloadAsDispatcher();
+  assert.doesNotMatch(await browser.waitForText(`${RULES} tbody tr`, /SHED/), /Restore|Inhibit/);
+});
+
+test("the alarm covers the tables' headers and the chart while scrolling", async () => {
+  setOutages(1);
+  await browser.page.setViewport({ width: 1280, height: 300 });
+  await browser.waitForText("[role=alert]", /./);
+  for (const selector of [`${OUTAGES} th`, ".chart .u-over"]) {
+    await browser.page.waitForSelector(selector);
+    const topElementId = await browser.page.$eval(selector, (element) => {
+      element.scrollIntoView();
+      return document.elementFromPoint(element.getBoundingClientRect().x + 5, 5).id;
+    });
+    assert.equal(topElementId, "alarm");
+  }
+});
+
+test("a bookmarked search fills the search box", async () => {
+  await browser.openPage("search=T1");
+  await browser.page.reload();
+  await browser.waitForText("h1", /^Search: T1$/);
+  assert.equal(await browser.page.$eval("input[name=query]", (input) => input.value), "T1");
+});
+
+test("a phone has pages of ten rows, and dialog buttons of 44 px", async () => {
+  setOutages(...Array.from({ length: 60 }, (_, index) => index));
+  await browser.page.setViewport({ width: 390, height: 800 });
+  await reloadAsDispatcher();
+  assert.equal((await browser.waitForText(`${OUTAGES} tbody a`, /T0/)).split("\n").length, 10);
+  await clickButton("Inhibit all rules");
+  assert.equal(await browser.page.$eval("#action-confirm", (button) => button.offsetHeight), 44);
 });

@@ -1,11 +1,12 @@
 // A dispatcher's actions on rules. Each needs a reason and a confirmation, and reports its result.
 /**
- * `rule` is null for all rules. A release has the `inhibit` of its row.
- * @typedef {{ action: string, rule: string | null, view: string | null, inhibit?: { id: string, operator: string | null, reason: string } }} Action
+ * `rule` is null for all rules. A release has the `inhibit` of its row, and a restore of all views their `viewCount`.
+ * @typedef {{ action: string, rule: string | null, view: string | null, viewCount?: number, inhibit?: { id: string, operator: string | null, reason: string } }} Action
  */
 /** @import { Widget } from "./widgets.js" */
 
 import { cluster } from "./cluster.js";
+import { formatCount } from "./format.js";
 import { client } from "./session.js";
 import { addAction, addSubmitListener, createList, createText, getElement, setText } from "./widgets.js";
 
@@ -44,15 +45,17 @@ function showResult(text, confirmable) {
 }
 
 /** @param {Action} action */
+function describeSubject({ inhibit, viewCount }) {
+  if (inhibit) return `This ends only the inhibit by ${inhibit.operator ?? "an operator"}: "${inhibit.reason}". `;
+  return viewCount ? `Views that are shed or unknown, in the sites that answer: ${formatCount(viewCount)}. ` : "";
+}
+
+/** @param {Action} action */
 function openDialog(action) {
   openAction = action;
   form.reset();
   setText(getElement("action-title"), `${formatAction(action.action)} ${describeTarget(action)}?`);
-  const { inhibit } = action;
-  const subject = inhibit
-    ? `This ends only the inhibit by ${inhibit.operator ?? "an operator"}: "${inhibit.reason}". `
-    : "";
-  setText(getElement("action-effect"), subject + EFFECTS[action.action]);
+  setText(getElement("action-effect"), describeSubject(action) + EFFECTS[action.action]);
   showResult("", true);
   dialog.showModal();
 }
@@ -97,7 +100,9 @@ addSubmitListener("action-form", "reason", async (reason) => {
   // A failure must be seen, even if the dialog was closed meanwhile.
   if (!dialog.open && result.startsWith("■")) dialog.showModal();
 });
-getElement("action-close").addEventListener("click", () => dialog.close());
+// The first click of a double click changes which button is under the pointer, so the second one does nothing.
+getElement("action-confirm").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
+getElement("action-close").addEventListener("click", (event) => event.detail > 1 || dialog.close());
 
 export function mayDispatch() {
   return ["dispatcher", "admin"].includes(cluster.reply?.role ?? "");

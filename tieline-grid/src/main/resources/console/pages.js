@@ -13,7 +13,7 @@ import { createPagedTable, createPanel, PAGE_SIZE } from "./tables.js";
 import { createTimelinePanel } from "./timeline.js";
 import { createTrendPanel } from "./trend.js";
 import { createCard, createFieldList, createLiveColumns } from "./views.js";
-import { addAction, createLink, createList, createText, createWidget } from "./widgets.js";
+import { addAction, createLink, createList, createText, createWidget, getElement } from "./widgets.js";
 
 const SUBSTATION_INTERVAL_MS = 30_000;
 const AREA_SORT_FIELDS = ["overloaded_transformer_count", "dark_meter_count", "unreachable_meter_count"];
@@ -82,9 +82,7 @@ function createContentPanels(view) {
   const panels = [createProblemPanels({ view }), createQueryPanel(TRANSFORMERS, { view }, PAGE_SIZE)];
   if (type === "transformer") panels.push(createQueryPanel(METERS, { view }, PAGE_SIZE));
   if (type.startsWith("region")) {
-    const listParts = () =>
-      listRegions().find((region) => [region.view, region.globalView].includes(view))?.localViews ?? [view];
-    const resource = new Resource("", SUBSTATION_INTERVAL_MS, () => loadSubstations(listParts()));
+    const resource = new Resource(view, SUBSTATION_INTERVAL_MS, loadSubstations);
     panels.splice(
       1,
       0,
@@ -151,6 +149,7 @@ function createSections(parameters) {
 /** @param {string} fragment */
 export function createPage(fragment) {
   const parameters = new URLSearchParams(fragment);
+  /** @type {HTMLInputElement} */ (getElement("query")).value = parameters.get("search") ?? "";
   const search = parameters.get("search") && `Search: ${parameters.get("search")}`;
   document.title = `${parameters.get("view") || search || (parameters.has("substations") ? "Substations" : "Overview")} · Tieline`;
   return createWidget("div", "page", createRuleBanner(), ...createSections(parameters));

@@ -8,7 +8,7 @@
 import { formatCount, formatField, formatLabel, formatTime, NO_VALUE, splitViewName } from "./format.js";
 import { readView } from "./live-view.js";
 import { Resource } from "./resource.js";
-import { createPager, createPanel, createTable, createTextColumn } from "./tables.js";
+import { createPager, createPanel, createTable, createTextColumn, loadPosition, savePosition } from "./tables.js";
 import { createLiveColumns, createValue, NAME_COLUMN } from "./views.js";
 import { addAction, addStatus, createBadge, createLink, createText } from "./widgets.js";
 
@@ -171,19 +171,32 @@ export const METERS = {
 
 /** @param {Query} query @param {{ view?: string, search?: string }} filter @param {number} pageSize */
 export function createQueryPanel({ name, title, status, columns }, filter, pageSize) {
-  /** The cursor of each page up to the one that is shown. */
-  const cursors = [""];
+  // `cursors` has those of the pages up to `pageIndex`, and of the later pages that were shown before.
+  let { cursors, pageIndex } = loadPosition(name, { cursors: [""], pageIndex: 0 });
   const createPath = () =>
-    `/v1/queries/${name}?${new URLSearchParams({ ...filter, limit: String(pageSize), cursor: cursors.at(-1) ?? "" })}`;
+    `/v1/queries/${name}?${new URLSearchParams({ ...filter, limit: String(pageSize), cursor: cursors[pageIndex] })}`;
   /** @type {Resource<Page>} */
   const page = new Resource(createPath(), filter.search ? SEARCH_INTERVAL_MS : undefined);
-  const getNextCursor = () => page.reply?.next_cursor ?? "";
+  const getCurrentReply = () => (page.replyPath === createPath() ? page.reply : null);
+  /** @param {number} index */
+  const findCursor = (index) => {
+    const reply = getCurrentReply();
+    return reply && index > pageIndex ? reply.next_cursor : (cursors[index] ?? null);
+  };
+  /** @param {number} index */
+  const showPage = (index) => {
+    const cursor = findCursor(index) ?? "";
+    if (cursors[index] !== cursor) cursors = [...cursors.slice(0, index), cursor];
+    pageIndex = index;
+    savePosition(name, { cursors, pageIndex });
+    page.setPath(createPath());
+  };
   const pager = createPager(
-    (step) => (step < 0 ? cursors.length > 1 : !cursors.includes(getNextCursor())),
-    (step) => {
-      if (step < 0) cursors.pop();
-      else cursors.push(getNextCursor());
-      page.setPath(createPath());
+    (step) => findCursor(pageIndex + step) !== null,
+    (step) => showPage(pageIndex + step),
+    () => {
+      const reply = getCurrentReply();
+      return reply && { pageIndex, pageCount: Math.ceil(reply.total_count / pageSize) };
     },
   );
   const count = createBadge(
@@ -196,10 +209,8 @@ export function createQueryPanel({ name, title, status, columns }, filter, pageS
     (match) => match.view,
   );
   const leaveEmptyPage = () => {
-    if (cursors.length > 1 && page.reply && (page.reply.matches.length === 0 || page.reply.total_count <= pageSize)) {
-      cursors.length = 1;
-      page.setPath(createPath());
-    }
+    const reply = getCurrentReply();
+    if (pageIndex > 0 && reply && (reply.matches.length === 0 || reply.total_count <= pageSize)) showPage(0);
   };
   return addAction(leaveEmptyPage, createPanel(title, page, count, { table, pager }));
 }

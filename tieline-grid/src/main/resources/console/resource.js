@@ -3,6 +3,9 @@ import { client, requestJson } from "./session.js";
 
 const POLL_INTERVAL_MS = 2000;
 
+/** The longest interval after a reply that lacks a site or spans a topology change. */
+const INCOMPLETE_INTERVAL_MS = 3000;
+
 /** How long a reply counts as current while the node's WebSocket is silent. */
 const DISCONNECTED_MAX_AGE_MS = 800;
 
@@ -24,6 +27,8 @@ export function createPath(resource, name) {
 export class Resource {
   /** @type {T | null} */
   reply = null;
+  /** The path that `reply` answers, which lags behind `setPath`. */
+  replyPath = "";
   #error = "";
   #path;
   #intervalMs;
@@ -48,8 +53,12 @@ export class Resource {
   }
 
   refresh() {
-    const intervalMs = this.#error ? Math.min(this.#intervalMs, POLL_INTERVAL_MS) : this.#intervalMs;
-    if (!this.#pendingRequest && performance.now() - this.#requestTimeMs >= intervalMs) this.#sendRequest();
+    if (!this.#pendingRequest && performance.now() - this.#requestTimeMs >= this.#getIntervalMs()) this.#sendRequest();
+  }
+
+  #getIntervalMs() {
+    if (this.#error) return Math.min(this.#intervalMs, POLL_INTERVAL_MS);
+    return this.describeGaps() ? Math.min(this.#intervalMs, INCOMPLETE_INTERVAL_MS) : this.#intervalMs;
   }
 
   isStale() {
@@ -77,6 +86,13 @@ export class Resource {
     return this.isStale() ? `■ STALE ${age}: ${this.#error || "waiting for the server"}` : "";
   }
 
+  /** Returns what `reply` may lack; otherwise an empty string. */
+  describeGaps() {
+    const reply = /** @type {{ unreachable_sites?: string[], topology_changing?: boolean } | null} */ (this.reply);
+    if (reply?.unreachable_sites?.length) return `■ INCOMPLETE: no answer from ${reply.unreachable_sites.join(", ")}`;
+    return reply?.topology_changing ? "▲ The topology is changing, so this list may be incomplete" : "";
+  }
+
   async #sendRequest() {
     const requestUnixMs = Date.now();
     const request = this.#load(this.#path);
@@ -88,6 +104,7 @@ export class Resource {
     this.#error = outcome.status === "rejected" ? outcome.reason.message : "";
     if (outcome.status === "fulfilled") {
       this.reply = outcome.value;
+      this.replyPath = this.#path;
       this.#replyUnixMs = requestUnixMs;
     }
   }

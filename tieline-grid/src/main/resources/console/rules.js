@@ -15,7 +15,7 @@
 /**
  * `problemStates` are those of wildcard rules that are undelivered or unknown.
  * @typedef {{ rules: Rule[], removed_rules: Rule[], wildcard_rules: Wildcard[], inhibits: Inhibit[], unreachable_sites: string[],
- *   problemStates?: Rule[] }} RuleList
+ *   next_cursor?: string | null, problemStates?: Rule[], hasMoreProblemStates?: boolean }} RuleList
  */
 /** @typedef {{ id: string, decided_unix_ms: number, rule: string, action: string, outcome: string, operator: string | null, reason: string | null,
  *   view: string, field: string, value: number }} Decision */
@@ -28,11 +28,13 @@ import {
   formatLabel,
   formatTime,
   formatWords,
+  NO_VALUE,
   splitViewName,
 } from "./format.js";
 import { readView } from "./live-view.js";
 import { Resource } from "./resource.js";
 import { requestJson } from "./session.js";
+import { loadDescendants } from "./substations.js";
 import { createPagedTable, createPanel, createTextColumn } from "./tables.js";
 import { NAME_COLUMN } from "./views.js";
 import { addAction, createBadge, createText, createWidget } from "./widgets.js";
@@ -40,7 +42,9 @@ import { addAction, createBadge, createText, createWidget } from "./widgets.js";
 const PAGE_SIZE = 10;
 const MAX_DECISION_COUNT = 100;
 const MAX_BANNER_NAME_COUNT = 5;
-const MAX_WILDCARD_STATE_COUNT = 100;
+const MAX_PROBLEM_STATE_COUNT = 100;
+const MAX_SHED_STATE_COUNT = 1000;
+const DESCENDANT_INTERVAL_MS = 10_000;
 
 /** @type {Resource<RuleList>} */
 const rules = new Resource("/v1/rules", undefined, loadRules);
@@ -69,12 +73,15 @@ async function loadProblemStates({ wildcard_rules }) {
   );
   /** @type {RuleList[]} */
   const pages = await Promise.all(
-    filters.map((state) => requestJson(`/v1/rules?state=${state}&limit=${MAX_WILDCARD_STATE_COUNT}`)),
+    filters.map((state) => requestJson(`/v1/rules?state=${state}&limit=${MAX_PROBLEM_STATE_COUNT}`)),
   );
   const states = pages
     .flatMap((page) => page.rules)
     .filter((rule) => wildcard_rules.some(({ name }) => name === rule.name));
-  return [...new Map(states.map((rule) => [getRuleKey(rule), rule])).values()];
+  return {
+    problemStates: [...new Map(states.map((rule) => [getRuleKey(rule), rule])).values()],
+    hasMoreProblemStates: pages.some((page) => page.next_cursor),
+  };
 }
 
 /** Adds the removed rules that have shed load, and the last known rules of unreachable sites. @param {string} path @returns {Promise<RuleList>} */
@@ -82,9 +89,9 @@ async function loadRules(path) {
   /** @type {RuleList} */
   const reply = await requestJson(path);
   if (reply.unreachable_sites.length === 0) completeWildcards = reply.wildcard_rules;
-  const problemStates = await loadProblemStates(reply);
+  const problems = await loadProblemStates(reply);
   return addUnreachableRules(
-    { ...reply, rules: [...reply.rules, ...reply.removed_rules], problemStates },
+    { ...reply, rules: [...reply.rules, ...reply.removed_rules], ...problems },
     rules.reply?.rules ?? [],
   );
 }
@@ -194,6 +201,8 @@ function addActionColumn(columns, listActions) {
 
 /** @param {Rule} rule */
 function listRuleActions(rule) {
+  // An action on a view with this id would apply to all views.
+  if (splitViewName(rule.view).id === "*") return [];
   const actions = [
     rule.mode !== "removed" && "inhibit",
     rule.mode === "armed" && rule.state !== "shed" && "shed",
@@ -204,7 +213,8 @@ function listRuleActions(rule) {
 
 /** @param {Wildcard} wildcard */
 function listWildcardActions({ name, view, mode, shed_count, unknown_count }) {
-  const restores = mode === "armed" && shed_count + unknown_count > 0 ? [{ action: "restore", rule: name, view }] : [];
+  const viewCount = shed_count + unknown_count;
+  const restores = mode === "armed" && viewCount > 0 ? [{ action: "restore", rule: name, view, viewCount }] : [];
   return [{ action: "inhibit", rule: name, view: null }, ...restores];
 }
 
@@ -234,41 +244,87 @@ function getShownView(view) {
   return type === "region_global" ? `region/${id.slice(0, id.lastIndexOf("@"))}` : view;
 }
 
+/** Polls the states of wildcard rules that match `filter`, and keeps those of unreachable sites. @param {string} filter */
+function createStateSource(filter) {
+  /** @type {Resource<RuleList>} */
+  const resource = new Resource(`/v1/rules?${filter}`, undefined, async (path) =>
+    addUnreachableRules(await requestJson(path), listKnownStates()),
+  );
+  /** A state that the filter omits is no longer shed if its view's owner answers. @returns {Rule[]} */
+  const listKnownStates = () =>
+    (resource.reply?.rules ?? []).filter(
+      (rule) => !rule.isUnreachable || readView(rule.view).reason === "owner_unreachable",
+    );
+  const listStates = () =>
+    listKnownStates().map((rule) => (resource.isStale() ? { ...rule, isUnreachable: true } : rule));
+  return { resource, listStates };
+}
+
+/** Polls the views below `area`. An incomplete reply keeps the former ones. @param {string} area */
+function createDescendantResource(area) {
+  /** @type {Resource<{ views: Set<string> }>} */
+  const resource = new Resource(area, DESCENDANT_INTERVAL_MS, async () => {
+    const reply = await loadDescendants(area);
+    if (reply.unreachable_sites.length || reply.topology_changing)
+      for (const view of resource.reply?.views ?? []) reply.views.add(view);
+    return reply;
+  });
+  return resource;
+}
+
 /**
- * The rules that watch `view`, or all rules. Shed and blocked ones come first. Of wildcard rules it has the states on `view`,
- * or else some that are shed, undelivered or unknown.
+ * The rules that watch `view` or a view below it, or all rules. Shed and blocked ones come first. Of wildcard rules it has
+ * the states on `view`, and others only if they are shed, undelivered or unknown.
  * @param {string} [view]
  */
 function createStatePanel(view) {
-  const filter = view ? `view=${encodeURIComponent(view)}` : `state=shed&limit=${MAX_WILDCARD_STATE_COUNT}`;
-  /** @type {Resource<RuleList>} */
-  const states = new Resource(`/v1/rules?${filter}`, undefined, async (path) =>
-    addUnreachableRules(await requestJson(path), listStates()),
-  );
-  /** A state that the filter omits is no longer shed if its view's owner answers. @returns {Rule[]} */
-  const listStates = () =>
-    (states.reply?.rules ?? []).filter(
-      (rule) => !rule.isUnreachable || readView(rule.view).reason === "owner_unreachable",
-    );
-  const hasWildcards = () => Boolean(rules.reply?.wildcard_rules.length);
-  const listRules = () => {
-    const wildcardStates = (hasWildcards() ? listStates() : []).map((rule) =>
-      states.isStale() ? { ...rule, isUnreachable: true } : rule,
-    );
-    const allStates = [...wildcardStates, ...(rules.reply?.problemStates ?? []), ...(rules.reply?.rules ?? [])];
-    return [...new Map(allStates.map((rule) => [getRuleKey(rule), rule])).values()]
-      .filter((rule) => view === undefined || getShownView(rule.view) === getShownView(view))
+  const descendants = view && /^(substation|region)/.test(view) ? createDescendantResource(view) : null;
+  const spansViews = !view || descendants !== null;
+  const sources = [
+    ...(spansViews ? [`state=shed&limit=${MAX_SHED_STATE_COUNT}`] : []),
+    ...(view ? [`view=${encodeURIComponent(view)}`] : []),
+  ].map(createStateSource);
+  const listSources = () => (rules.reply?.wildcard_rules.length ? sources : []);
+  const listAllStates = () => [
+    ...listSources().flatMap((source) => source.listStates()),
+    ...(rules.reply?.problemStates ?? []),
+    ...(rules.reply?.rules ?? []),
+  ];
+  /** @param {Rule} rule */
+  const isOwnState = (rule) => view === undefined || getShownView(rule.view) === getShownView(view);
+  const listResources = () => [
+    ...listSources().map((source) => source.resource),
+    ...(descendants && !listAllStates().every(isOwnState) ? [descendants] : []),
+  ];
+  const listRules = () =>
+    [...new Map(listAllStates().map((rule) => [getRuleKey(rule), rule])).values()]
+      .filter((rule) => isOwnState(rule) || descendants?.reply?.views.has(rule.view))
       .sort((first, second) => computeSeverity(second) - computeSeverity(first));
+  const isTruncated = () =>
+    spansViews && Boolean(listSources()[0]?.resource.reply?.next_cursor || rules.reply?.hasMoreProblemStates);
+  const describeOmissions = () => {
+    const problems = rules.describeProblem() + rules.describeGaps() ? [] : listResources();
+    const problem = problems.map((resource) => resource.describeProblem() || resource.describeGaps()).find(Boolean);
+    const truncation =
+      "■ INCOMPLETE: too many views of the grid are shed, undelivered or unknown. A view's own page has its state.";
+    return `${problem ?? ""} ${isTruncated() ? truncation : ""}`.trim();
   };
+  const describeCount = () =>
+    [rules, ...listResources()].some(({ reply }) => reply === null)
+      ? NO_VALUE
+      : `${isTruncated() ? "≥ " : ""}${formatCount(listRules().length)}`;
   const summary = createWidget(
     "span",
     "",
-    createText("span", "muted", () => formatCount(rules.reply && listRules().length)),
+    createText("span", "muted", describeCount),
     " ",
     createActionButtons(() => [{ action: "inhibit", rule: null, view: null }]),
   );
   const table = createPagedTable(addActionColumn(RULE_COLUMNS, listRuleActions), listRules, getRuleKey, PAGE_SIZE);
-  return addAction(() => hasWildcards() && states.refresh(), createPanel("Rules", rules, summary, table));
+  const refreshResources = () => {
+    for (const resource of listResources()) resource.refresh();
+  };
+  return addAction(refreshResources, createPanel("Rules", rules, summary, { ...table, describeOmissions }));
 }
 
 /**

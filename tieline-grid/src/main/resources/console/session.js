@@ -15,6 +15,8 @@ function showSignInForm(reason) {
   getElement("sign-in-reason").textContent = token ? `Signed out: ${reason}.` : "This cluster needs a token.";
   getElement("sign-in").hidden = false;
   getElement("sign-out").hidden = getElement("content").hidden = true;
+  // An open dialog makes the form inert. One that reports an action stays until the dispatcher closes it.
+  if (!getElement("action-result").textContent) /** @type {HTMLDialogElement} */ (getElement("action")).close();
 }
 
 function createClient() {

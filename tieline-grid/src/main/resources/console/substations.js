@@ -1,5 +1,6 @@
-// Finds the substations of a region.
+// Finds the views below a region or a substation.
 
+import { listRegions } from "./cluster.js";
 import { splitViewName } from "./format.js";
 import { createPath } from "./resource.js";
 import { requestJson } from "./session.js";
@@ -22,7 +23,8 @@ async function listLocalSubstations(localView) {
   for (const transformer of transformers) {
     /** @type {{ parents: string[] | null }} */
     const { parents } = await requestJson(createPath("views", transformer));
-    for (const substation of (parents ?? []).filter(isSubstation)) {
+    if (parents === null) throw new Error(`the parents of ${transformer} are unknown`);
+    for (const substation of parents.filter(isSubstation)) {
       substations.push(substation);
       for (const sibling of await listInputs(substation).catch(() => [])) transformers.delete(sibling);
     }
@@ -30,8 +32,14 @@ async function listLocalSubstations(localView) {
   return substations;
 }
 
-/** @param {string[]} localViews a region's parts */
-export async function loadSubstations(localViews) {
+/** Returns the `region_local` views that `view` consists of. @param {string} view a region or one of its parts */
+function listLocalViews(view) {
+  return listRegions().find((region) => [region.view, region.globalView].includes(view))?.localViews ?? [view];
+}
+
+/** @param {string} region a region or one of its parts */
+export async function loadSubstations(region) {
+  const localViews = listLocalViews(region);
   const outcomes = await Promise.allSettled(localViews.map(listLocalSubstations));
   return {
     substations: [...new Set(outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? outcome.value : [])))],
@@ -39,4 +47,24 @@ export async function loadSubstations(localViews) {
       .filter((_, index) => outcomes[index].status === "rejected")
       .map((view) => view.slice(view.lastIndexOf("@") + 1)),
   };
+}
+
+/** @param {string} area a substation, a region or one of its parts */
+export async function loadDescendants(area) {
+  const { substations, unreachable_sites } = isSubstation(area)
+    ? { substations: [], unreachable_sites: [] }
+    : await loadSubstations(area);
+  const views = new Set([...listLocalViews(area), ...substations]);
+  const unreachableSites = new Set(unreachable_sites);
+  let topologyChanging = false;
+  for (let cursor = ""; cursor !== null;) {
+    const page = await requestJson(
+      `/v1/queries/transformers?${new URLSearchParams({ view: area, limit: "1000", cursor })}`,
+    );
+    for (const { view } of page.matches) views.add(view);
+    for (const site of page.unreachable_sites) unreachableSites.add(site);
+    topologyChanging ||= page.topology_changing;
+    cursor = page.next_cursor;
+  }
+  return { views, unreachable_sites: [...unreachableSites], topology_changing: topologyChanging };
 }

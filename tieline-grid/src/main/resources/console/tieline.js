@@ -5,6 +5,7 @@ const UPTIME_RESOLUTION_MS = 10;
 const SILENCE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
+const HEALTH_CHECK_INTERVAL_MS = 500;
 const FOLLOW_WAIT_MS = 4000;
 const FOLLOW_RETRY_DELAY_MS = 1000;
 /** At three bytes per character, a frame stays within the 64 KiB that every node accepts. */
@@ -79,6 +80,9 @@ export class Client {
     groups = new Map();
     socket = null;
     timer;
+    /** True from the creation of a WebSocket until it opens. */
+    handshakeIncomplete = false;
+    checkingHealth = false;
     socketUrlIndex = 0;
     requestUrlIndex = 0;
     nextId = 1;
@@ -259,12 +263,30 @@ export class Client {
         };
     }
     checkConnection() {
-        if (this.socket === null || this.clock.readMs() > this.deadlineMs) {
-            this.socketUrlIndex++;
+        if (this.checkingHealth || (this.socket !== null && this.clock.readMs() <= this.deadlineMs))
+            return;
+        this.socketUrlIndex++;
+        // A page can send HTTP requests only to its own origin.
+        const isOwnOrigin = this.urls.every((url) => new URL(url).origin === globalThis.location?.origin);
+        if (this.handshakeIncomplete && isOwnOrigin)
+            void this.connectWhenHealthy();
+        else
             this.connect();
-        }
     }
-    connect() {
+    /** A browser delays each WebSocket by more after every failed one, up to a minute. Failed HTTP requests cause no delay. */
+    async connectWhenHealthy() {
+        this.disconnect();
+        this.checkingHealth = true;
+        const options = { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), priority: "high" };
+        const response = await fetch(this.createUrl("/healthz", 0), options).catch(() => null);
+        // A proxy answers 5xx for a node that is down, and may answer 4xx for a path that it does not forward.
+        if (response === null || response.status >= 500)
+            await new Promise((resolve) => setTimeout(resolve, HEALTH_CHECK_INTERVAL_MS));
+        else if (this.timer !== undefined && this.socket === null)
+            this.connect(REQUEST_TIMEOUT_MS);
+        this.checkingHealth = false;
+    }
+    connect(timeoutMs = CONNECT_TIMEOUT_MS) {
         this.disconnect();
         const url = this.createUrl("/v1/links", this.socketUrlIndex);
         url.protocol = url.protocol.replace("http", "ws");
@@ -274,8 +296,10 @@ export class Client {
         this.socket = socket;
         this.groups = new Map();
         this.retryTimesMs.clear();
-        this.deadlineMs = this.clock.readMs() + CONNECT_TIMEOUT_MS;
+        this.deadlineMs = this.clock.readMs() + timeoutMs;
+        this.handshakeIncomplete = true;
         socket.onopen = () => {
+            this.handshakeIncomplete = false;
             this.send([{ type: "credit", token_ms: this.clock.readMs() }]);
             this.sendSubscriptions(this.copies.keys());
         };

@@ -1,6 +1,6 @@
 // The newest events of the views. Those of one substation's transformers share a row.
 /** @import { EventPage, RecordedEvent } from "tieline" */
-/** @typedef {{ first: RecordedEvent, views: Set<string> }} Row */
+/** @typedef {{ first: RecordedEvent, views: Set<string>, durationsMs: number[] }} Row */
 
 import { cluster } from "./cluster.js";
 import { formatCount, formatDuration, formatPower, formatTime, formatWords, splitViewName } from "./format.js";
@@ -86,20 +86,26 @@ function createLoader(view) {
   };
 }
 
-/** A substation's page lists its transformers one by one. @param {RecordedEvent[]} events newest first @param {string} view */
+/**
+ * Events share a row only if they have the same cause. A substation's page lists its transformers one by one.
+ * @param {RecordedEvent[]} events newest first @param {string} view
+ */
 function groupEvents(events, view) {
   /** @type {Row[]} */
   const rows = [];
   /** @type {Map<string, Row>} */
   const rowsByKey = new Map();
   for (const event of events.toReversed()) {
-    const { parent_view, topology_version } = event.value;
-    const key = `${event.type} ${topology_version ?? (parent_view && parent_view !== view ? parent_view : event.id)}`;
+    const { parent_view, topology_version, duration_ms } = event.value;
+    const group = topology_version ?? (parent_view && parent_view !== view ? parent_view : event.id);
+    const key = JSON.stringify([event.type, group, describeCause(event.value)]);
+    const durationsMs = duration_ms === undefined || event.type === "feed_lost" ? [] : [Number(duration_ms)];
     const row = rowsByKey.get(key);
     if (row && event.unix_ms - row.first.unix_ms <= GROUP_SPAN_MS && (topology_version || !row.views.has(event.view))) {
       row.views.add(event.view);
+      row.durationsMs.push(...durationsMs);
     } else {
-      rows.push({ first: event, views: new Set([event.view]) });
+      rows.push({ first: event, views: new Set([event.view]), durationsMs });
       rowsByKey.set(key, rows[rows.length - 1]);
     }
   }
@@ -107,19 +113,22 @@ function groupEvents(events, view) {
 }
 
 /** @param {Row} row */
-function describeRow({ first: { type, value }, views }) {
+function describeRow({ first: { type, value }, views, durationsMs }) {
   if (type === "topology_change") return `version ${value.topology_version}`;
   const extent = views.size > 1 ? `at ${formatCount(views.size)} of its transformers` : describeExtent(type, value);
-  const duration =
-    value.duration_ms === undefined || type === "feed_lost" ? "" : `after ${formatDuration(Number(value.duration_ms))}`;
-  const rule = [
-    value.rule,
-    value.action,
-    value.armed === false && "dry run",
-    value.token && `by ${value.token}`,
-    value.reason,
-  ];
-  return [extent, duration, value.feed, ...rule].filter(Boolean).join(" · ");
+  return [extent, describeDurations(durationsMs), describeCause(value)].filter(Boolean).join(" · ");
+}
+
+/** Returns the range of `durationsMs`. @param {number[]} durationsMs */
+function describeDurations(durationsMs) {
+  if (durationsMs.length === 0) return "";
+  const bounds = new Set([Math.min(...durationsMs), Math.max(...durationsMs)].map(formatDuration));
+  return `after ${[...bounds].join(" to ")}`;
+}
+
+/** @param {RecordedEvent["value"]} value */
+function describeCause({ feed, rule, action, armed, token, reason }) {
+  return [feed, rule, action, armed === false && "dry run", token && `by ${token}`, reason].filter(Boolean).join(" · ");
 }
 
 /** @param {string} type @param {RecordedEvent["value"]} value */

@@ -1,9 +1,10 @@
-// The chart of a field's history. A stale step has no value, and is shaded.
+// The chart of a field's history. A stale step has no value, and a degraded one may rest on held values. Both are shaded.
 /** @typedef {{ unix_ms: number, min: number | null, mean: number | null, max: number | null, status: string }} Sample */
-/** @typedef {{ path: string, step_ms: number, samples: Sample[], unreachable_sites: string[] }} Series */
+/** @typedef {{ step_ms: number, samples: Sample[], unreachable_sites: string[], note?: string }} Series */
 
 import { formatField, formatLabel, formatTime, splitViewName } from "./format.js";
 import { readView } from "./live-view.js";
+import { loadMeterSeries } from "./meter-series.js";
 import { createPath, Resource } from "./resource.js";
 import { requestJson } from "./session.js";
 import { createPanel } from "./tables.js";
@@ -25,51 +26,45 @@ const RANGES_MS = new Map([
 /** One request returns a meter's readings for this long. */
 const MAX_METER_RANGE_MS = 60 * MINUTE_MS;
 const METER_FIELDS = ["power_w", "voltage_mv", "energy_wh"];
-const MIN_METER_GAP_MS = 6000;
 const POLL_INTERVAL_MS = 10_000;
 const HEIGHT_PX = 200;
 const MAX_LISTED_COUNT = 3;
+const SHADINGS = [
+  { status: "stale", color: "#e5484d40", label: "■ Stale, and shaded" },
+  { status: "degraded", color: "#f0b84030", label: "▲ Degraded, so values may be held, and shaded amber" },
+];
 
 /** The choice of range lasts across pages. */
 let selectedRange = "10 min";
 
-/** Turns a meter's readings into samples, with a stale one where readings are missing. @param {Record<string, number>[]} readings @param {string} field */
-function convertReadings(readings, field) {
-  const timesMs = readings.map((reading) => reading.saved_unix_ms);
-  const stepsMs = timesMs.slice(1).map((timeMs, index) => timeMs - timesMs[index]);
-  const usualStepMs = stepsMs.toSorted((first, second) => first - second)[stepsMs.length >> 1] ?? 0;
-  const samples = readings.flatMap((reading, index) => {
-    const value = reading[field] ?? null;
-    const sample = { unix_ms: timesMs[index], min: value, mean: value, max: value, status: "fresh" };
-    const gap = { unix_ms: timesMs[index] + usualStepMs, min: null, mean: null, max: null, status: "stale" };
-    return stepsMs[index] > Math.max(MIN_METER_GAP_MS, 3 * usualStepMs) ? [sample, gap] : [sample];
-  });
-  return { step_ms: usualStepMs, samples, unreachable_sites: [] };
-}
-
 /** @param {string} path the view, the field and the length of the range, as query parameters @returns {Promise<Series>} */
-async function loadSeries(path) {
+function loadSeries(path) {
   const { view, field, range_ms } = Object.fromEntries(new URLSearchParams(path));
-  const from = `from_unix_ms=${Date.now() - Number(range_ms)}`;
-  if (splitViewName(view).type !== "meter")
-    return { ...(await requestJson(`${createPath("history", view)}?field=${field}&${from}`)), path };
-  return {
-    ...convertReadings((await requestJson(`${createPath("readings", view)}?limit=10000&${from}`)).readings, field),
-    path,
-  };
+  const fromUnixMs = Date.now() - Number(range_ms);
+  return splitViewName(view).type === "meter"
+    ? loadMeterSeries(view, field, fromUnixMs)
+    : requestJson(`${createPath("history", view)}?field=${field}&from_unix_ms=${fromUnixMs}`);
 }
 
-/** Returns each run of stale samples as its start and end. @param {Series} series */
-function listStaleIntervals({ samples, step_ms }) {
+/** Returns each run of samples with `status` as its start and end. @param {Series} series @param {string} status */
+function listIntervals({ samples, step_ms }, status) {
   /** @type {[number, number][]} */
   const intervals = [];
-  for (const [index, { unix_ms, status }] of samples.entries()) {
-    if (status !== "stale") continue;
-    const endMs = samples[index + 1]?.unix_ms ?? unix_ms + step_ms;
-    if (samples[index - 1]?.status === "stale") intervals[intervals.length - 1][1] = endMs;
-    else intervals.push([unix_ms, endMs]);
+  for (const [index, sample] of samples.entries()) {
+    if (sample.status !== status) continue;
+    const endMs = samples[index + 1]?.unix_ms ?? sample.unix_ms + step_ms;
+    if (samples[index - 1]?.status === status) intervals[intervals.length - 1][1] = endMs;
+    else intervals.push([sample.unix_ms, endMs]);
   }
   return intervals;
+}
+
+/** Lists the last of `intervals` after `label`. @param {string} label @param {[number, number][]} intervals */
+function describeIntervals(label, intervals) {
+  const listed = intervals
+    .slice(-MAX_LISTED_COUNT)
+    .map(([startMs, endMs]) => `${formatTime(startMs)} to ${formatTime(endMs)}`);
+  return listed.length ? `${label}: ${intervals.length > listed.length ? "…, " : ""}${listed.join(", ")}.` : "";
 }
 
 /** Says in words what the chart shows. @param {Series | null} series @param {string} field */
@@ -82,13 +77,9 @@ function describeSeries(series, field) {
   const known = series.samples.filter(({ mean }) => mean !== null);
   const lowest = Math.min(...known.map(({ min }) => min ?? 0));
   const highest = Math.max(...known.map(({ max }) => max ?? 0));
-  const stale = listStaleIntervals(series);
-  const listed = stale
-    .slice(-MAX_LISTED_COUNT)
-    .map(([startMs, endMs]) => `${formatTime(startMs)} to ${formatTime(endMs)}`);
   return [
     known.length ? `From ${formatField(field, lowest)} to ${formatField(field, highest)}.` : "No known value.",
-    stale.length ? `■ Stale, and shaded: ${stale.length > listed.length ? "…, " : ""}${listed.join(", ")}.` : "",
+    ...SHADINGS.map(({ status, label }) => describeIntervals(label, listIntervals(series, status))),
   ].join(" ");
 }
 
@@ -106,14 +97,16 @@ function createPlot(element, getSeries, getField) {
     value: (_, value) => formatField(getField(), value),
   });
   /** @param {import("uplot")} plot */
-  const shadeStaleIntervals = ({ ctx, bbox, valToPos }) => {
+  const shadeIntervals = ({ ctx, bbox, valToPos }) => {
     const series = getSeries();
-    ctx.fillStyle = "#e5484d40";
-    for (const interval of series ? listStaleIntervals(series) : []) {
-      const [left, right] = interval.map((unixMs) =>
-        Math.min(Math.max(valToPos(unixMs, "x", true), bbox.left), bbox.left + bbox.width),
-      );
-      ctx.fillRect(left, bbox.top, Math.max(1, right - left), bbox.height);
+    for (const { status, color } of SHADINGS) {
+      ctx.fillStyle = color;
+      for (const interval of series ? listIntervals(series, status) : []) {
+        const [left, right] = interval.map((unixMs) =>
+          Math.min(Math.max(valToPos(unixMs, "x", true), bbox.left), bbox.left + bbox.width),
+        );
+        ctx.fillRect(left, bbox.top, Math.max(1, right - left), bbox.height);
+      }
     }
   };
   return new Plot(
@@ -138,7 +131,7 @@ function createPlot(element, getSeries, getField) {
         },
         { ...axis, size: 80, values: (_, ticks) => ticks.map((value) => formatField(getField(), value)) },
       ],
-      hooks: { drawAxes: [shadeStaleIntervals] },
+      hooks: { drawAxes: [shadeIntervals] },
     },
     [[], [], [], []],
     /** @type {HTMLElement} */ (element),
@@ -203,7 +196,7 @@ export function createTrendPanel(listViews) {
   /** @type {Resource<Series>} */
   const resource = new Resource(path, POLL_INTERVAL_MS, loadSeries);
   // The reply for a former selection must not appear under the new labels.
-  const getSeries = () => (resource.reply?.path === path ? resource.reply : null);
+  const getSeries = () => (resource.replyPath === path ? resource.reply : null);
   /** @type {import("uplot") | undefined} */
   let plot;
   /** @type {Series | null | undefined} */
@@ -236,7 +229,7 @@ export function createTrendPanel(listViews) {
       "div",
       "",
       chart,
-      createText("p", "muted summary", () => describeSeries(getSeries(), field)),
+      createText("p", "muted summary", () => `${describeSeries(getSeries(), field)} ${getSeries()?.note ?? ""}`.trim()),
     ),
     pager: controls,
   });
