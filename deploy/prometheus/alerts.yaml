@@ -170,3 +170,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.node }}, or one of its issuers, expires within 30 days."
+      - alert: TielineTokenFileInvalid
+        expr: tieline_token_file_valid == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot load its token file, and may accept a revoked token. Its log has the cause."

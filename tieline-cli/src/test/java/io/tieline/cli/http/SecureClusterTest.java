@@ -19,20 +19,25 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.DataInputStream;
 import java.io.File;
+import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -428,6 +433,87 @@ class SecureClusterTest {
     return head.toString();
   }
 
+  private Socket openRawWebSocket(String token) throws Exception {
+    Socket socket =
+        sendHead(
+            token,
+            "GET /v1/links",
+            "Connection: Upgrade",
+            "Upgrade: websocket",
+            "Sec-WebSocket-Version: 13",
+            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==");
+    assertThat(readHead(socket)).startsWith("HTTP/1.1 101");
+    return socket;
+  }
+
+  /** Sends {@code text} with a mask of 0, and with its single quotes replaced by double quotes. */
+  private static void sendTextFrame(Socket socket, String text) throws IOException {
+    byte[] payload = text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+    ByteBuffer frame = ByteBuffer.allocate(payload.length + 8).put((byte) 0x81);
+    if (payload.length < 126) {
+      frame.put((byte) (0x80 | payload.length));
+    } else {
+      frame.put((byte) (0x80 | 126)).putShort((short) payload.length);
+    }
+    frame.putInt(0).put(payload);
+    socket.getOutputStream().write(frame.array(), 0, frame.position());
+  }
+
+  /** Reads a text frame of under 126 bytes. */
+  private static String readTextFrame(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    assertThat(input.readUnsignedByte()).isEqualTo(0x81);
+    return new String(input.readNBytes(input.readUnsignedByte()), StandardCharsets.UTF_8);
+  }
+
+  @Test
+  void subscriptionsGetHeartbeatsWhileTheirCreditIsDelayed() throws Exception {
+    try (Socket socket = openRawWebSocket(viewerToken)) {
+      assertThat(readTextFrame(socket)).contains("hello");
+      AtomicInteger linkId = new AtomicInteger();
+      FutureTask<String> frame = new FutureTask<>(() -> readTextFrame(socket));
+      Thread.startVirtualThread(frame);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> {
+            sendTextFrame(
+                socket,
+                "{'type':'subscribe','id':%d,'view':'region/R1'}".formatted(linkId.incrementAndGet()));
+            return frame.isDone();
+          });
+      assertThat(frame.get()).isEqualTo("[]");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aWebSocketThatReadsNothingLosesItsConnection() throws Exception {
+    Socket socket = openRawWebSocket(viewerToken);
+    String refusedRequests =
+        Collections.nCopies(1_000, "{'type':'subscribe','id':1,'view':'x'}").toString();
+    FutureTask<?> writer =
+        new FutureTask<>(() -> {
+          try (socket) {
+            while (true) {
+              sendTextFrame(socket, refusedRequests);
+            }
+          }
+        });
+    Thread.startVirtualThread(writer);
+    assertThatThrownBy(() -> writer.get(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+        .hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void revocationEndsALongPoll() throws Exception {
+    String token = createAcceptedToken("follower", "viewer");
+    try (Socket socket =
+        sendHead(token, "GET /v1/events?from_unix_ms=" + Long.MAX_VALUE + "&wait_ms=30000", "Accept: */*")) {
+      runCommand("security", "revoke-token", "follower", "--directory", secrets.toString());
+      assertThat(readHead(socket)).startsWith("HTTP/1.1 401");
+    }
+  }
+
   @Test
   void revocationRefusesABodyThatEndsLater() throws Exception {
     String token = createAcceptedToken("uploader", "ingest");
@@ -450,15 +536,7 @@ class SecureClusterTest {
   @Tag("slow")
   void revocationSendsNoDataAfterAnUnansweredClose() throws Exception {
     String token = createAcceptedToken("reader", "viewer");
-    try (Socket socket =
-        sendHead(
-            token,
-            "GET /v1/links",
-            "Connection: Upgrade",
-            "Upgrade: websocket",
-            "Sec-WebSocket-Version: 13",
-            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==")) {
-      assertThat(readHead(socket)).startsWith("HTTP/1.1 101");
+    try (Socket socket = openRawWebSocket(token)) {
       runCommand("security", "revoke-token", "reader", "--directory", secrets.toString());
       DataInputStream input = new DataInputStream(socket.getInputStream());
       int closeFrameHeader = 0x88;
@@ -466,14 +544,7 @@ class SecureClusterTest {
         header = input.readUnsignedByte();
         input.skipNBytes(input.readUnsignedByte());
       }
-      byte[] text =
-          "[{\"type\":\"credit\",\"token_ms\":1},{\"type\":\"subscribe\",\"id\":1,\"view\":\"region/R1\"}]"
-              .getBytes(StandardCharsets.UTF_8);
-      // A text frame whose mask is 0.
-      socket
-          .getOutputStream()
-          .write(new byte[] {(byte) 0x81, (byte) (0x80 | text.length), 0, 0, 0, 0});
-      socket.getOutputStream().write(text);
+      sendTextFrame(socket, "[{'type':'credit','token_ms':1},{'type':'subscribe','id':1,'view':'region/R1'}]");
       assertThat(input.read()).as("the first byte after the Close frame").isEqualTo(-1);
     }
   }

@@ -208,6 +208,10 @@ public final class TopologyReader {
                       + ActorAddress.MAX_ID_BYTES
                       + " bytes"));
     }
+    if (id.equals("*") && columnIndex != METER && columnIndex != SITE) {
+      throw new IllegalArgumentException(
+          REQUIRED_COLUMNS.get(columnIndex) + " is '*', which in rules stands for all views");
+    }
     return id;
   }
 

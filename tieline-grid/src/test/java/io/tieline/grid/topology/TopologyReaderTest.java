@@ -118,6 +118,7 @@ class TopologyReaderTest {
           m2,T2,S1,R1,c,100   | unknown site 'c'
           m2,T2,S1,R1,x@y,100 | site 'x@y' contains '@'
           m2,,S1,R1,a,100     | transformer_id is empty
+          m2,*,S1,R1,a,100    | transformer_id is '*', which in rules stands for all views
           m2,T2,S1,R1,a,-1    | rating_kva '-1' is outside the range
           m2,T2,S1,R1,a,1.000 | rating_kva '1.000' is ambiguous
           m2,1.23456E+13,S1,R1,a, | transformer_id '1.23456E+13' is a rounded number

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 final class HalfClosure {
   private HalfClosure() {}
 
-  private static SocketChannel getChannel(HttpServerRequest request) {
+  static SocketChannel getChannel(HttpServerRequest request) {
     return (SocketChannel) ((ConnectionBase) request.connection()).channel();
   }
 

@@ -12,6 +12,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
@@ -23,6 +24,7 @@ import io.vertx.core.transport.Transport;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +64,9 @@ public final class HttpApi {
   private final ServerMetrics metrics;
   private final RequestGuard guard;
   private final Set<Future<?>> pendingPosts = ConcurrentHashMap.newKeySet();
+
+  /** The unanswered GET requests that needed a token. Used only on the HTTP thread. */
+  private final Set<RoutingContext> pendingReads = new HashSet<>();
 
   /** Starts listening. */
   public HttpApi(
@@ -126,7 +131,24 @@ public final class HttpApi {
             : vertx.setPeriodic(
                 TOKEN_RELOAD_INTERVAL_MS,
                 ignored ->
-                    vertx.executeBlocking(Executors.callable(security.tokens()::reloadTokens)));
+                    vertx.executeBlocking(Executors.callable(security.tokens()::reloadTokens))
+ .onSuccess(_ -> refuseRevokedReads()));
+  }
+
+  /**
+   * A read can wait for half a minute. A write is checked for the last time before it takes effect,
+   * because its reply must state that effect.
+   */
+  private void refuseRevokedReads() {
+    for (RoutingContext request : List.copyOf(pendingReads)) {
+      try {
+        if (!request.response().headWritten()) {
+          RequestGuard.repeatCheck(request);
+        }
+      } catch (HttpProblem problem) {
+        request.fail(problem);
+      }
+    }
   }
 
   /**
@@ -236,6 +258,9 @@ public final class HttpApi {
     if (route.path().equals(INGEST_PATH)) {
       pendingPosts.add(result);
       result.onComplete(ignored -> pendingPosts.remove(result));
+    } else if (route.method().equals(HttpMethod.GET) && route.access() != Route.Access.PUBLIC) {
+      pendingReads.add(request);
+      result.onComplete(ignored -> pendingReads.remove(request));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tieline.server.http;
 
+import io.netty.channel.Channel;
 import io.tieline.server.http.Route.Access;
 import io.tieline.server.websocket.LinkSocketHandler;
 import io.vertx.core.Future;
@@ -28,11 +29,12 @@ final class LinkUpgrade {
     }
     String token = RequestGuard.getToken(request);
     Vertx vertx = request.vertx();
+    Channel channel = HalfClosure.getChannel(request.request());
     return request
         .request()
         .toWebSocket()
         .onSuccess(socket -> {
-          Consumer<String> closer = sessions.openSession(socket);
+          Consumer<String> closer = sessions.openSession(socket, channel);
           if (!token.isEmpty()) {
             vertx.setPeriodic(
                 TOKEN_CHECK_INTERVAL_MS,

@@ -266,6 +266,10 @@ public final class ServerMetrics {
           "tieline.certificate.expiry.timestamp.seconds",
           "When the node's certificate or one of its issuers expires",
           state -> security.certificateExpiry().getEpochSecond());
+      addGauge(
+          "tieline.token.file.valid",
+          "0 while the node's token file is invalid or unreadable",
+          state -> security.tokens().isValid() ? 1 : 0);
     }
   }
 

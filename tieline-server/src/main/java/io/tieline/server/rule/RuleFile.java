@@ -186,6 +186,9 @@ public final class RuleFile {
       throw new IllegalArgumentException(
           "expected at most " + ActorAddress.MAX_ID_BYTES + " bytes");
     }
+    if (text.equals(".") || text.equals("..")) {
+      throw new IllegalArgumentException("must not be '.' or '..', which clients remove from a URL");
+    }
     return text;
   }
 

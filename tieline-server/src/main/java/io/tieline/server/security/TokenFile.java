@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,10 @@ public final class TokenFile implements ClientAdmission.Authenticator {
 
   private final Path file;
   private volatile Map<String, Entry> entriesByDigest;
-  private String reloadFailure = "";
+  private volatile String reloadFailure = "";
+
+  /** The content of the file at the last reload, if that failed. */
+  private String invalidText = "";
 
   public TokenFile(Path file) throws IOException {
     this.file = file;
@@ -57,23 +61,55 @@ public final class TokenFile implements ClientAdmission.Authenticator {
     return entry == null ? "" : entry.name();
   }
 
+  /** Returns whether the last reload has read the whole file. */
+  public boolean isValid() {
+    return reloadFailure.isEmpty();
+  }
+
   /**
-   * Reads the file again. If it is invalid, the previous tokens stay, so that an edit cannot lock
-   * every gateway out.
+   * Reads the file again. If it is invalid, the previous tokens that it still names stay, so that an
+   * error neither locks every gateway out nor cancels a revocation.
    */
   public synchronized void reloadTokens() {
     try {
-      Map<String, Entry> entries = readEntries(file);
-      if (!entries.equals(entriesByDigest)) {
-        entriesByDigest = entries;
-        LOGGER.info("loaded {} tokens from {}", entries.size(), file);
-      }
+      setEntries(readEntries(file));
       reloadFailure = "";
+      invalidText = "";
     } catch (IOException | IllegalArgumentException exception) {
       if (!exception.toString().equals(reloadFailure)) {
         reloadFailure = exception.toString();
-        LOGGER.warn("keeping the previous tokens: {}", reloadFailure);
+        LOGGER.warn("the token file is invalid, so it adds and changes no token: {}", reloadFailure);
       }
+      removeUnlistedTokens();
+    }
+  }
+
+  private void setEntries(Map<String, Entry> entries) {
+    if (!entries.equals(entriesByDigest)) {
+      entriesByDigest = entries;
+      LOGGER.info("loaded {} tokens from {}", entries.size(), file);
+    }
+  }
+
+  /**
+   * Removes the tokens whose digest the invalid file has only in a comment, or not at all. A file
+   * that has changed since the last reload may be a partial copy, and one with none of the digests
+   * is no edit of the previous file. Neither removes a token.
+   */
+  private void removeUnlistedTokens() {
+    String previousText = invalidText;
+    try {
+      invalidText = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    } catch (IOException exception) {
+      invalidText = "";
+    }
+    String content = invalidText.replaceAll("#.*", "");
+    Map<String, Entry> listed =
+        entriesByDigest.values().stream()
+            .filter(entry -> content.contains(entry.digest()))
+            .collect(Collectors.toMap(Entry::digest, entry -> entry));
+    if (invalidText.equals(previousText) && !listed.isEmpty()) {
+      setEntries(listed);
     }
   }
 

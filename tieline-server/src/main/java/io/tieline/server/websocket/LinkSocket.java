@@ -1,11 +1,13 @@
 package io.tieline.server.websocket;
 
+import io.netty.channel.Channel;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.HeldVersion;
 import io.tieline.runtime.MemoryBudget;
+import io.tieline.transport.NettyLoop;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ServerWebSocket;
@@ -13,6 +15,9 @@ import io.vertx.core.http.WebSocketFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +53,13 @@ final class LinkSocket {
   /** Keeps tokens inside 64-bit nanoseconds; Unix milliseconds fit. */
   private static final double MAX_TOKEN_MS = 4e12;
 
+  /** The time from a call of {@link #close} until the TCP connection is closed in any case. */
+  private static final long CLOSE_TIMEOUT_MS = 5_000;
+
+  private static final long HEARTBEAT_INTERVAL_NS = 100_000_000;
+
   private final ServerWebSocket socket;
+  private final Channel channel;
   private final Context context = Vertx.currentContext();
   private final Executor nodeLoop;
   private final AtomicLong unappliedCharacters = new AtomicLong();
@@ -67,12 +78,15 @@ final class LinkSocket {
   private final MemoryBudget.Account outputAccount;
 
   /** Vert.x keeps a socket writable until the peer answers its Close frame. */
-  private volatile boolean closing;
+  private final AtomicBoolean closing = new AtomicBoolean();
 
-  LinkSocket(ServerWebSocket socket, Executor nodeLoop, MemoryBudget buffers) {
+  private volatile long lastOutputNs = NettyLoop.readClockNs();
+
+  LinkSocket(ServerWebSocket socket, Channel channel, Executor nodeLoop, MemoryBudget buffers) {
     inputAccount = buffers.openAccount();
     outputAccount = buffers.openAccount();
     this.socket = socket;
+    this.channel = channel;
     this.nodeLoop = nodeLoop;
     socket.setWriteQueueMaxSize(MAX_UNWRITTEN_BYTES);
     socket.textMessageHandler(this::onText);
@@ -109,8 +123,9 @@ final class LinkSocket {
 
   /** Any thread may call this. */
   void sendText(String text) {
+    lastOutputNs = NettyLoop.readClockNs();
     context.runOnContext(ignored -> {
-      if (closing || socket.isClosed()) {
+      if (closing.get() || socket.isClosed()) {
         return;
       }
       if (socket.writeQueueFull()) {
@@ -131,9 +146,22 @@ final class LinkSocket {
 
   /** Ends the session, so that no data follows the Close frame. Any thread may call this. */
   void close(short status, String reason) {
-    closing = true;
+    if (closing.getAndSet(true)) {
+      return;
+    }
     nodeLoop.execute(() -> applyRequest(AddressSession::close));
     socket.close(status, reason);
+    Future<?> timer =
+        channel.eventLoop().schedule(this::abortConnection, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(ignored -> timer.cancel(false));
+  }
+
+  /**
+   * Vert.x starts its own timeout only when the Close frame is written, which needs a client that
+   * reads. This bypasses every handler that waits for its output.
+   */
+  private void abortConnection() {
+    channel.pipeline().firstContext().close();
   }
 
   private void closeOverloaded() {
@@ -158,7 +186,7 @@ final class LinkSocket {
   }
 
   private void onText(String text) {
-    if (closing) {
+    if (closing.get()) {
       return;
     }
     List<Consumer<AddressSession>> requests = new ArrayList<>();
@@ -191,6 +219,7 @@ final class LinkSocket {
         sendText("[" + String.join(",", pendingErrors) + "]");
         pendingErrors.clear();
       }
+      sendHeartbeatIfDue();
       if (unappliedCharacters.getAndAdd(-length) > MAX_UNAPPLIED_CHARACTERS) {
         context.runOnContext(ignored -> {
           inputAccount.releaseAllBytes();
@@ -198,6 +227,17 @@ final class LinkSocket {
         });
       }
     });
+  }
+
+  /**
+   * On a slow link, a client's credit can wait for seconds behind its subscriptions, and the session
+   * sends nothing without credit. A client that took that silence for a failure would reconnect and
+   * send them all again, so its frames get heartbeats regardless of credit.
+   */
+  private void sendHeartbeatIfDue() {
+    if (session != null && NettyLoop.readClockNs() - lastOutputNs >= HEARTBEAT_INTERVAL_NS) {
+      sendText("[]");
+    }
   }
 
   private void applyRequest(Consumer<AddressSession> request) {

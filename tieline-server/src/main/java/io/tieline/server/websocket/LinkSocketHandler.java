@@ -1,5 +1,6 @@
 package io.tieline.server.websocket;
 
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tieline.engine.relay.LinkService;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -67,9 +68,9 @@ public final class LinkSocketHandler {
     }
   }
 
-  /** Starts a session, and returns a function that closes it with a reason. */
-  public Consumer<String> openSession(ServerWebSocket socket) {
-    LinkSocket linkSocket = new LinkSocket(socket, nodeLoop, buffers);
+  /** Starts a session on {@code socket} and its {@code channel}, and returns a function that closes it with a reason. */
+  public Consumer<String> openSession(ServerWebSocket socket, Channel channel) {
+    LinkSocket linkSocket = new LinkSocket(socket, channel, nodeLoop, buffers);
     String intervalMs =
         new QueryStringDecoder(socket.uri())
             .parameters()

@@ -53,6 +53,7 @@ class RuleFileTest {
       delimiter = '|',
       value = {
         "100|100 kW|:4: rules[0].shed_above: expected an integer",
+        "name: a|name: ..|:2: rules[0].name: must not be",
         "80|100|:5: rules[0].restore_below: must be less than shed_above",
         "hold_ms: 0|hold: 10|:6: rules[0].hold: unknown key",
         "hold_ms: 0|mode: armed|hold_ms: a value is required",
