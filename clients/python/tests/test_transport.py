@@ -7,6 +7,7 @@ import logging
 import socket
 import threading
 import unittest
+from unittest import mock
 
 from tieline import Client, IngestResult, TielineError
 
@@ -17,9 +18,13 @@ PROXY_PAGE = "<html>502 Bad Gateway</html>"
 
 
 class MockNode(http.server.ThreadingHTTPServer):
+    request_queue_size = 128
+
     def __init__(self, status, body, headers):
         super().__init__(("127.0.0.1", 0), MockHandler)
         self.response, self.requests, self.url = (status, body, headers), [], f"http://127.0.0.1:{self.server_port}"
+        self.polls_may_end = threading.Event()
+        self.polls_may_end.set()
 
 
 class MockHandler(http.server.BaseHTTPRequestHandler):
@@ -29,6 +34,8 @@ class MockHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.path, self.headers.get("Authorization")))
+        if "wait_ms" in self.path:
+            self.server.polls_may_end.wait()
         status, body, headers = self.server.response
         self.send_response(status)
         for name, value in {"Content-Length": str(len(body)), "Connection": "close", **headers}.items():
@@ -77,6 +84,24 @@ class TransportTest(unittest.IsolatedAsyncioTestCase):
                 pass
             for _ in range(20):
                 self.assertEqual((await anext(pages)).next_cursor, "connected")
+
+    async def test_waiting_followers_block_no_post_and_no_link(self):
+        page = {"events": [], "next_cursor": "1", "has_more": False, "gap": False, "unreachable_sites": []}
+        node = self.start_node(200, json.dumps({**page, **json.loads(SAVED)}))
+        node.polls_may_end.clear()
+        self.enterContext(mock.patch("tieline.transport.REQUEST_TIMEOUT_S", 60))
+        follower_count = 100
+        async with Client(node.url.replace("127.0.0.1", "localhost")) as client:
+            followers = asyncio.gather(*(anext(client.follow_events()) for _ in range(follower_count)))
+            try:
+                await self.wait_for_requests(node, follower_count)
+                self.assertEqual((await client.post_events("readings", [{}])).saved_count, 1)
+                client.subscribe("region/R1")
+                await self.wait_for_requests(node, follower_count + 2)
+                self.assertEqual(node.requests[-1][0], "/v1/links")
+            finally:
+                node.polls_may_end.set()
+                await followers
 
     async def test_token_follows_no_redirect(self):
         other = self.start_node(200, SAVED)

@@ -5,8 +5,10 @@ import contextlib
 import itertools
 import json
 import logging
+import sys
 import urllib.parse
 from collections import defaultdict, deque
+from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass, fields, replace
 from typing import Any, AsyncIterator, Iterable, Mapping, Sequence
 
@@ -21,6 +23,7 @@ RECONNECT_DELAY_S = 0.1
 REFUSAL_RETRY_DELAY_MS = 1000
 FOLLOW_WAIT_MS = 4000
 FOLLOW_RETRY_DELAY_S = 1.0
+MAX_CONCURRENT_REQUEST_COUNT = 32
 REQUEST_FRAME_BYTES = 32 << 10
 # Per received frame, so that requests neither delay credit nor cause more errors than a node buffers.
 MAX_REQUEST_FRAME_COUNT = 4
@@ -58,6 +61,10 @@ class Client:
         if not self._urls:
             raise ValueError("urls must name at least one node")
         self._request_url_index = 0
+        # A request blocks its thread, so none uses asyncio's default executor, which resolves the WebSocket's host.
+        # Each long poll has a thread of its own, so that it delays no other request. Threads start on demand.
+        self._request_executor = ThreadPoolExecutor(MAX_CONCURRENT_REQUEST_COUNT, "tieline-request")
+        self._poll_executor = ThreadPoolExecutor(sys.maxsize, "tieline-poll")
         self._clock = Clock()
         self._link_ids = itertools.count(1)
         self._subscriptions: dict[int, Subscription] = {}
@@ -102,7 +109,7 @@ class Client:
         Set an event's "measured_ms" only from a clock that is known to be correct; the client never sets it.
         """
         path = f"/v1/{urllib.parse.quote(collection, safe='')}"
-        reply = await self._send_request(path, json.dumps(events).encode(), "saved_count")
+        reply = await self._send_request(self._request_executor, path, json.dumps(events).encode(), "saved_count")
         # A node that is cut off from the owners answers "retry" for as long as it is used.
         if any(error["result"] == "retry" for error in reply["errors"]):
             self._request_url_index = (self._request_url_index + 1) % len(self._urls)
@@ -112,7 +119,8 @@ class Client:
 
     async def read_events(self, **parameters: str | int | Sequence[str] | None) -> EventPage:
         """Reads one page of the event log. parameters are those of GET /v1/events: None is omitted, a list joined."""
-        reply = await self._send_request(_create_event_path(parameters), None, "events")
+        executor = self._poll_executor if parameters.get("wait_ms") else self._request_executor
+        reply = await self._send_request(executor, _create_event_path(parameters), None, "events")
         return EventPage.parse_reply(reply)
 
     async def follow_events(self, **parameters: str | int | Sequence[str] | None) -> AsyncIterator[EventPage]:
@@ -144,17 +152,20 @@ class Client:
         """Moves to another node if that reaches more sites than page has. Its timeout delays no page."""
         index = (self._request_url_index + 1 + probe_number % (len(self._urls) - 1)) % len(self._urls)
         with contextlib.suppress(OSError, TielineError):
-            reply = await asyncio.to_thread(self._transport.send_request, self._urls[index] + path, None, "events")
+            reply = await asyncio.get_running_loop().run_in_executor(
+                self._poll_executor, self._transport.send_request, self._urls[index] + path, None, "events"
+            )
             if len(reply["unreachable_sites"]) < len(page.unreachable_sites):
                 self._request_url_index = index
 
-    async def _send_request(self, path: str, body: bytes | None, reply_member: str) -> Any:
+    async def _send_request(self, executor: Executor, path: str, body: bytes | None, reply_member: str) -> Any:
         """Returns the reply of the first node that answers, and tries each node at most once."""
         first_index = index = self._request_url_index
         while True:
             try:
-                url = self._urls[index] + path
-                reply = await asyncio.to_thread(self._transport.send_request, url, body, reply_member)
+                reply = await asyncio.get_running_loop().run_in_executor(
+                    executor, self._transport.send_request, self._urls[index] + path, body, reply_member
+                )
                 # A long poll must not undo a move that happened while it waited.
                 if index != first_index:
                     self._request_url_index = index

@@ -104,6 +104,8 @@ class Transport:
             logger=self._socket_logger,
             open_timeout=CONNECT_TIMEOUT_S,
             close_timeout=0,
+            # Heartbeats show a failure sooner, and on a slow link a ping would time out behind the subscriptions.
+            ping_interval=None,
             max_size=None,
             **options,
         )
