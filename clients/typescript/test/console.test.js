@@ -98,7 +98,7 @@ before(async () => {
     await runTieline("security", "create-token", "desk", "--role", "viewer", "--directory", securityDirectory)
   ).trim();
   load = spawn(launcher, ["load", "--meters", process.env.METER_COUNT ?? "8000", "--seconds", "600"], {
-    stdio: "ignore",
+    stdio: ["ignore", "ignore", "inherit"],
   });
   gatewayTimer = setInterval(() => postReadings(readings), 500);
   for (const name of ["chromium", "firefox"]) browsers.push(await launchBrowser(name, caFile));

@@ -478,7 +478,8 @@ class SecureClusterTest {
           .until(() -> {
             sendTextFrame(
                 socket,
-                "{'type':'subscribe','id':%d,'view':'region/R1'}".formatted(linkId.incrementAndGet()));
+                "{'type':'subscribe','id':%d,'view':'region/R1'}"
+                    .formatted(linkId.incrementAndGet()));
             return frame.isDone();
           });
       assertThat(frame.get()).isEqualTo("[]");
@@ -508,7 +509,10 @@ class SecureClusterTest {
   void revocationEndsALongPoll() throws Exception {
     String token = createAcceptedToken("follower", "viewer");
     try (Socket socket =
-        sendHead(token, "GET /v1/events?from_unix_ms=" + Long.MAX_VALUE + "&wait_ms=30000", "Accept: */*")) {
+        sendHead(
+            token,
+            "GET /v1/events?from_unix_ms=" + Long.MAX_VALUE + "&wait_ms=30000",
+            "Accept: */*")) {
       runCommand("security", "revoke-token", "follower", "--directory", secrets.toString());
       assertThat(readHead(socket)).startsWith("HTTP/1.1 401");
     }
@@ -544,7 +548,9 @@ class SecureClusterTest {
         header = input.readUnsignedByte();
         input.skipNBytes(input.readUnsignedByte());
       }
-      sendTextFrame(socket, "[{'type':'credit','token_ms':1},{'type':'subscribe','id':1,'view':'region/R1'}]");
+      sendTextFrame(
+          socket,
+          "[{'type':'credit','token_ms':1},{'type':'subscribe','id':1,'view':'region/R1'}]");
       assertThat(input.read()).as("the first byte after the Close frame").isEqualTo(-1);
     }
   }

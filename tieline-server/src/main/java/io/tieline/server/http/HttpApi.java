@@ -131,8 +131,9 @@ public final class HttpApi {
             : vertx.setPeriodic(
                 TOKEN_RELOAD_INTERVAL_MS,
                 ignored ->
-                    vertx.executeBlocking(Executors.callable(security.tokens()::reloadTokens))
- .onSuccess(_ -> refuseRevokedReads()));
+                    vertx
+                        .executeBlocking(Executors.callable(security.tokens()::reloadTokens))
+                        .onSuccess(_ -> refuseRevokedReads()));
   }
 
   /**

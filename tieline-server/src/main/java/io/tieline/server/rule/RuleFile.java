@@ -187,7 +187,8 @@ public final class RuleFile {
           "expected at most " + ActorAddress.MAX_ID_BYTES + " bytes");
     }
     if (text.equals(".") || text.equals("..")) {
-      throw new IllegalArgumentException("must not be '.' or '..', which clients remove from a URL");
+      throw new IllegalArgumentException(
+          "must not be '.' or '..', which clients remove from a URL");
     }
     return text;
   }

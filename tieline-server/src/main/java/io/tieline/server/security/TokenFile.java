@@ -67,8 +67,8 @@ public final class TokenFile implements ClientAdmission.Authenticator {
   }
 
   /**
-   * Reads the file again. If it is invalid, the previous tokens that it still names stay, so that an
-   * error neither locks every gateway out nor cancels a revocation.
+   * Reads the file again. If it is invalid, the previous tokens that it still names stay, so that
+   * an error neither locks every gateway out nor cancels a revocation.
    */
   public synchronized void reloadTokens() {
     try {
@@ -78,7 +78,8 @@ public final class TokenFile implements ClientAdmission.Authenticator {
     } catch (IOException | IllegalArgumentException exception) {
       if (!exception.toString().equals(reloadFailure)) {
         reloadFailure = exception.toString();
-        LOGGER.warn("the token file is invalid, so it adds and changes no token: {}", reloadFailure);
+        LOGGER.warn(
+            "the token file is invalid, so it adds and changes no token: {}", reloadFailure);
       }
       removeUnlistedTokens();
     }

@@ -152,7 +152,9 @@ final class LinkSocket {
     nodeLoop.execute(() -> applyRequest(AddressSession::close));
     socket.close(status, reason);
     Future<?> timer =
-        channel.eventLoop().schedule(this::abortConnection, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        channel
+            .eventLoop()
+            .schedule(this::abortConnection, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(ignored -> timer.cancel(false));
   }
 
@@ -230,9 +232,9 @@ final class LinkSocket {
   }
 
   /**
-   * On a slow link, a client's credit can wait for seconds behind its subscriptions, and the session
-   * sends nothing without credit. A client that took that silence for a failure would reconnect and
-   * send them all again, so its frames get heartbeats regardless of credit.
+   * On a slow link, a client's credit can wait for seconds behind its subscriptions, and the
+   * session sends nothing without credit. A client that took that silence for a failure would
+   * reconnect and send them all again, so its frames get heartbeats regardless of credit.
    */
   private void sendHeartbeatIfDue() {
     if (session != null && NettyLoop.readClockNs() - lastOutputNs >= HEARTBEAT_INTERVAL_NS) {

@@ -68,7 +68,10 @@ public final class LinkSocketHandler {
     }
   }
 
-  /** Starts a session on {@code socket} and its {@code channel}, and returns a function that closes it with a reason. */
+  /**
+   * Starts a session on {@code socket} and its {@code channel}, and returns a function that closes
+   * it with a reason.
+   */
   public Consumer<String> openSession(ServerWebSocket socket, Channel channel) {
     LinkSocket linkSocket = new LinkSocket(socket, channel, nodeLoop, buffers);
     String intervalMs =

@@ -11,16 +11,16 @@ import ssl
 import time
 import urllib.parse
 
-from connector_support import IS_CONTROL, Cluster, get_unix_ms, run_reproduction, run_tieline, wait_until
+from local_cluster import IS_CONTROL, get_time_ms, run_check, wait_until
 
 EVENT_DELAY_S = 20
 
 
-def main(environment):
-    cluster = Cluster(environment, ["M1,T1,S1,R1,site-a,250"], options=["--tls"])
-    address, security_directory = urllib.parse.urlsplit(cluster.get_url()), cluster.directory / "security"
+def main(cluster):
+    cluster.start_nodes(("site-a", [1]), node_count=1, options=["--tls"])
+    address, security_directory = urllib.parse.urlsplit(cluster.url), cluster.directory / "cluster/security"
     admin_token = (security_directory / "admin.token").read_text().strip()
-    viewer_token = run_tieline("security", "create-token", "viewer-1", "--role", "viewer", "--directory", security_directory).stdout.strip()
+    viewer_token = cluster.run_command("security", "create-token", "viewer-1", "--role", "viewer", "--directory", security_directory).strip()
 
     def send_request(path, token, body=None):
         """Returns (HTTP status, reply); the status is 0 if the node closes the connection."""
@@ -40,16 +40,16 @@ def main(environment):
             return executor.submit(send_request, "/v1/events?type=overload_start&wait_ms=30000", viewer_token)
 
         poll = None if IS_CONTROL else start_poll()
-        run_tieline("security", "revoke-token", "viewer-1", "--directory", security_directory)
-        revocation_unix_ms = get_unix_ms()
+        cluster.run_command("security", "revoke-token", "viewer-1", "--directory", security_directory)
+        revocation_unix_ms = get_time_ms()
         wait_until(lambda: send_request("/v1/events", viewer_token)[0] == 401, 7, "the node refuses the revoked token")
         poll = poll or start_poll()
-        time.sleep(EVENT_DELAY_S - (get_unix_ms() - revocation_unix_ms) / 1000)
-        send_request("/v1/readings", admin_token, [{"meter_id": "M1", "timestamp_ms": get_unix_ms(), "power_w": 900_000}])
+        time.sleep(EVENT_DELAY_S - (get_time_ms() - revocation_unix_ms) / 1000)
+        send_request("/v1/readings", admin_token, [{"meter_id": "M1", "timestamp_ms": get_time_ms(), "power_w": 900_000}])
         status, reply = poll.result()
     events = [f"{event['type']} of {event['view']}, {event['unix_ms'] - revocation_unix_ms} ms after the revocation" for event in reply.get("events", [])]
     return bool(events), f"status={status}, events={events}"
 
 
 if __name__ == "__main__":
-    run_reproduction(main)
+    run_check(main)
