@@ -3,6 +3,7 @@ package io.tieline.testkit.bench.storm;
 import io.tieline.devtools.load.ClusterAccess;
 import io.tieline.devtools.process.JsonFiles;
 import io.tieline.testkit.bench.Report;
+import io.tieline.testkit.bench.storm.StormPlan.GatewayPlan;
 import io.tieline.testkit.bench.storm.StormPlan.Role;
 import java.io.IOException;
 import java.net.URI;
@@ -13,6 +14,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.JsonNode;
 
@@ -24,6 +27,7 @@ final class RecordCheck {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final int TIMED_REQUEST_COUNT = 5;
   private static final double MAX_INDEX_ERROR = 0.01;
+  private static final int MAX_DESCRIBED_TRANSFORMER_COUNT = 20;
 
   private final MeterModel model;
   private final StormPlan plan;
@@ -31,6 +35,7 @@ final class RecordCheck {
   private final HttpClient http;
   private final ErrorLog errors;
   private final String range;
+  private final Map<Integer, List<String>> wrongViewsByTransformer = new TreeMap<>();
 
   private RecordCheck(MeterModel model, ClusterAccess cluster, HttpClient http, ErrorLog errors) {
     this.model = model;
@@ -46,12 +51,19 @@ final class RecordCheck {
             + (startMs + plan.schedule.windowMs());
   }
 
-  static void checkRecord(MeterModel model, ClusterAccess cluster, ErrorLog errors, Report report)
+  /** {@code progress} gets a line for each of the first transformers that have wrong meters. */
+  static void checkRecord(
+      MeterModel model,
+      ClusterAccess cluster,
+      ErrorLog errors,
+      Report report,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     try (HttpClient http = cluster.credentials().createHttpClient()) {
       RecordCheck check = new RecordCheck(model, cluster, http, errors);
       check.timeQueries(report);
       check.checkReport(check.checkEvents(report), report);
+      check.describeWrongTransformers(progress);
     }
   }
 
@@ -119,6 +131,9 @@ final class RecordCheck {
         errors.addError(
             "a meter's recorded outages were wrong",
             () -> view + " is " + role + ", and had " + ends);
+        wrongViewsByTransformer
+            .computeIfAbsent(plan.findTransformer(meter), _ -> new ArrayList<>())
+            .add(view);
       }
       if (role == Role.DARK) {
         long startMs = model.getTimeMs(meter, model.hasCurrentReading(meter, 0) ? 0 : -1);
@@ -136,6 +151,47 @@ final class RecordCheck {
         .putNumber("event_time_error_p99_ms", (double) errorsMs.getValueAtPercentile(99))
         .putNumber("event_time_error_max_ms", (double) errorsMs.getMaxValue());
     return totalMs;
+  }
+
+  private void describeWrongTransformers(Consumer<String> progress)
+      throws IOException, InterruptedException {
+    for (int transformer :
+        wrongViewsByTransformer.keySet().stream().limit(MAX_DESCRIBED_TRANSFORMER_COUNT).toList()) {
+      List<String> views = wrongViewsByTransformer.getOrDefault(transformer, List.of());
+      GatewayPlan gateway =
+          plan.gateways.stream()
+              .filter(candidate -> transformer < candidate.endTransformer())
+              .findFirst()
+              .orElseThrow();
+      progress.accept(
+          "wrong record: %d of %d meters of the %s %s behind the %s gateway %d in %s; %s has %s; feeds %s"
+              .formatted(
+                  views.size(),
+                  plan.countMeters(transformer),
+                  plan.getRole(transformer),
+                  plan.getAddress(transformer),
+                  gateway.usesHttp() ? "HTTP" : "binary",
+                  gateway.index(),
+                  gateway.site(),
+                  views.getFirst(),
+                  listEvents("view=" + views.getFirst()),
+                  listEvents("type=feed_lost,feed_restored&view=" + plan.getAddress(transformer))));
+    }
+  }
+
+  /** Returns the type, the time in the window and the partition of each event. */
+  private List<String> listEvents(String filter) throws IOException, InterruptedException {
+    return fetchJson("/v1/events?" + filter + "&" + range)
+        .path("events")
+        .valueStream()
+        .map(event ->
+            "%s %d ms %s/%s"
+                .formatted(
+                    event.path("type").asString(),
+                    event.path("unix_ms").asLong() - model.clock.windowStartUnixMs(),
+                    event.path("site").asString(),
+                    event.path("id").asString().replaceFirst("-.*", "")))
+        .toList();
   }
 
   private void checkReport(long expectedMs, Report report)

@@ -119,7 +119,8 @@ public final class StormReport {
           new MeterModel(plan, new StormClock(0, control.windowStartUnixMs(), 0)),
           cluster,
           errors,
-          report);
+          report,
+          progress);
     }
     int viewCount =
         !plan.options.includes(StormOptions.Part.CHECK)
