@@ -183,12 +183,16 @@ final class ConditionScanner {
       if (node.isRemote()) {
         return;
       }
-      if (new RecordedActors(graph).isFrozen(view)) {
+      RecordedActors actors = new RecordedActors(graph);
+      views.readPublishedRow(view, row);
+      boolean frozen = actors.isFrozen(view);
+      if (!frozen || actors.acceptsFeedChange(node.address())) {
+        scanFeeds(node);
+      }
+      if (frozen) {
         deferredViews.set(view);
         return;
       }
-      views.readPublishedRow(view, row);
-      scanFeeds(node);
       watchedViews.clear(view);
       activeViews.clear(view);
       for (Condition condition : conditions.listConditions(view)) {

@@ -90,9 +90,7 @@ final class SourceCaptureReader {
   static void updateUnknown(
       SourceObservations observations, SourceStates states, int handle, long unixMs) {
     if (observations.graph().getSources().isUnreachable(handle)) {
-      long lossMs =
-          Math.max(observations.getLossMs(handle), observations.getObservedSinceMs(handle));
-      states.setUnknown(handle, true, Math.min(lossMs, unixMs));
+      states.setUnknown(handle, true, Math.min(observations.getUnknownStartMs(handle), unixMs));
     } else {
       long returnMs = observations.graph().getRecording().getFeedLosses().getEndMs(handle);
       states.setUnknown(handle, false, returnMs == 0 ? unixMs : Math.min(returnMs, unixMs));

@@ -37,6 +37,7 @@ public final class Recording {
   private static final String GAP_TAG = "";
   private static final String END_TAG = "#end";
   private static final String LOSS_TAG = "#loss";
+  private static final String FREEZE_TAG = "#freeze";
   private static final String PARENTS_TAG = "#parents";
 
   /** What follows the type of a log entry. Ordinals are logged. */
@@ -54,6 +55,9 @@ public final class Recording {
     /** Returns false for a view that is moving or removed. */
     boolean acceptsView(ActorAddress view);
 
+    /** Like {@link #acceptsView}, but true for a view that has arrived. */
+    boolean acceptsFeedChange(ActorAddress view);
+
     ActorAddress getSourceAddress(int handle);
 
     int getSourceCount();
@@ -68,6 +72,7 @@ public final class Recording {
   private final Map<ActorAddress, ViewPeriods> viewPeriods = new LinkedHashMap<>();
   private final EventBatch batch = new EventBatch();
   private final FeedLosses feedLosses = new FeedLosses();
+  private final SourceFreezes freezes = new SourceFreezes();
   private final FormerLinks formerLinks = new FormerLinks();
   private CaptureQueue captures = new CaptureQueue();
 
@@ -119,6 +124,10 @@ public final class Recording {
 
   public FeedLosses getFeedLosses() {
     return feedLosses;
+  }
+
+  public SourceFreezes getFreezes() {
+    return freezes;
   }
 
   public FormerLinks getFormerLinks() {
@@ -212,8 +221,11 @@ public final class Recording {
               Math.max(overflowMs, lastGapEndMs), actors.getWallClockMs(), actors.getSourceCount());
         }
       }
-      case SAMPLES ->
-          samples.appendBatch(input.readVarInt(), nowMs, input.readRaw(input.getRemaining()));
+      case SAMPLES -> {
+        samples.appendBatch(input.readVarInt(), nowMs, input.readRaw(input.getRemaining()));
+        // These entries are periodic, and much rarer than transitions in a storm.
+        freezes.removeExpiredFreezes(actors.getWallClockMs());
+      }
     }
     flushEvents(nowMs);
   }
@@ -227,7 +239,11 @@ public final class Recording {
 
   private void applyTransition(Transition transition, Actors actors) {
     int handle = transition.argument();
-    if (transition.kind() == Transition.Kind.UNREACHABLE_COUNT || handle == Transition.NO_SOURCE) {
+    if (transition.kind() == Transition.Kind.UNREACHABLE_COUNT) {
+      if (actors.acceptsFeedChange(transition.view())) {
+        applyViewTransition(transition);
+      }
+    } else if (handle == Transition.NO_SOURCE) {
       if (actors.acceptsView(transition.view())) {
         applyViewTransition(transition);
       }
@@ -357,6 +373,15 @@ public final class Recording {
     }
   }
 
+  /** Makes the source's periods unknown from {@code unixMs} on, until a transition ends that. */
+  public void startUnknownTime(int handle, long unixMs) {
+    for (SourcePeriods periods : sourcePeriods.values()) {
+      if (periods.containsSource(handle) && !periods.isUnknown(handle)) {
+        periods.setUnknown(handle, true, unixMs);
+      }
+    }
+  }
+
   /** Ends the conditions of a source that leaves the topology, with the next appended event. */
   public void endSource(int handle, ActorAddress source, ActorAddress view, long unixMs) {
     for (String name : sourcePeriods.keySet()) {
@@ -392,6 +417,10 @@ public final class Recording {
           .writeVarLong(feedLosses.getStartMs(handle))
           .writeVarLong(feedLosses.getEndMs(handle));
     }
+    SourceFreezes.Freeze freeze = freezes.findFreeze(handle);
+    if (freeze != null) {
+      freeze.write(output.writeString(FREEZE_TAG));
+    }
     if (parents != null) {
       parents.write(output.writeString(PARENTS_TAG));
     }
@@ -416,6 +445,7 @@ public final class Recording {
     long key = EventRows.computeKey(source.toString());
     sourcePeriods.values().forEach(periods -> periods.removeSource(handle, 0));
     feedLosses.setLoss(handle, 0, 0);
+    freezes.setFreeze(handle, null);
     formerLinks.removeActor(key);
     boolean changesParent = false;
     for (WireReader input = new WireReader(state); input.hasRemaining(); ) {
@@ -423,6 +453,7 @@ public final class Recording {
       switch (name) {
         case GAP_TAG -> inheritGap(view, input.readVarLong());
         case LOSS_TAG -> feedLosses.setLoss(handle, input.readVarLong(), input.readVarLong());
+        case FREEZE_TAG -> freezes.setFreeze(handle, SourceFreezes.Freeze.read(input).withImported(true));
         case END_TAG ->
             findOrAddPeriods(input.readString()).removeSource(handle, input.readVarLong());
         case PARENTS_TAG -> {
@@ -467,6 +498,7 @@ public final class Recording {
         (writer, entry) -> entry.getValue().write(MapCodec.writeAddress(writer, entry.getKey())));
     feedLosses.writeSnapshot(output.writeBoolean(keepsEnds).writeVarLong(lastGapStartMs));
     formerLinks.writeSnapshot(output);
+    freezes.writeSnapshot(output);
   }
 
   /** Fills a new object. */
@@ -488,6 +520,7 @@ public final class Recording {
       lastGapStartMs = input.readVarLong();
       feedLosses.restoreSnapshot(input);
       formerLinks.restoreSnapshot(input);
+      freezes.restoreSnapshot(input);
     }
   }
 }

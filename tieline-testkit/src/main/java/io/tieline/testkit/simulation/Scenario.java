@@ -240,10 +240,10 @@ public record Scenario(
         0);
   }
 
-  /** Returns one or two sites of three nodes, with the default silence timeout. */
-  Scenario adaptToEvents(RandomGenerator random) {
+  /** Returns {@code minSiteCount} or one more sites of three nodes, with the default timeouts. */
+  Scenario adaptToEvents(RandomGenerator random, int minSiteCount) {
     return new Scenario(
-        Collections.nCopies(random.nextInt(1, 3), 3),
+        Collections.nCopies(random.nextInt(minSiteCount, minSiteCount + 2), 3),
         1,
         false,
         random.nextInt(5, 20),

@@ -31,7 +31,9 @@ public enum WorkloadKind {
   /** Expiry, lost segments and moves, beside wrong clocks and overlapping requests. */
   RETENTION,
   /** Uneven disks and stalled backups. */
-  DISK_LIMITS;
+  DISK_LIMITS,
+  /** Moves of transformers while their readings wait for tens of seconds. */
+  OVERLOAD;
 
   /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
   public SeedResult runSeed(long seed, Consumer<String> log) {
@@ -50,8 +52,8 @@ public enum WorkloadKind {
       scenario = scenario.adaptToSiteLoss(world.getRandom());
     } else if (this == TRIGGERED_FAULTS || this == MOVES) {
       scenario = scenario.adaptToTriggeredFaults(world.getRandom());
-    } else if (this == EVENTS) {
-      scenario = scenario.adaptToEvents(world.getRandom());
+    } else if (this == EVENTS || this == OVERLOAD) {
+      scenario = scenario.adaptToEvents(world.getRandom(), this == EVENTS ? 1 : 2);
     } else if (this == RETENTION || this == OUTAGES) {
       scenario = scenario.adaptToRetention(world.getRandom());
     }
@@ -74,6 +76,7 @@ public enum WorkloadKind {
             case MOVES -> new MoveSimulation(world, scenario);
             case DISK_LIMITS -> new DiskLimitSimulation(world, scenario);
             case EVENTS -> new EventSimulation(world, scenario);
+            case OVERLOAD -> new OverloadSimulation(world, scenario);
             case SITE_LOSS -> new SiteLossSimulation(world, scenario);
             case TRIGGERED_FAULTS -> new TriggeredFaultSimulation(world, scenario);
           };

@@ -1,15 +1,20 @@
 package io.tieline.testkit.query;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.event.RecordedEvent;
 import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.events.QueuedGateway;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -106,6 +111,89 @@ class MovedOutageTest {
     KnownIssue.expectFailure(
         "unknown time of T3",
         () -> assertThat(unknownMs).as("unknown time of T3").isCloseTo(5_000L, within(1_000L)));
+  }
+
+  /** T2 moves from site a to b, where it waits for T3 from site c, which is disconnected. */
+  private static void moveWithLongFreeze(OutageFixture fixture, Runnable stepDuringFreeze) {
+    SimulatedCluster cluster = fixture.cluster;
+    int destinationId = fixture.grid.locateTransformer("T1");
+    fixture.grid.placeTransformer("T2", "S1", "b");
+    fixture.grid.placeTransformer("T3", "S2", "b");
+    var change = fixture.grid.startTopologyChange();
+    cluster.waitUntil(
+        "the freeze", 5_000_000_000L, () -> getPhase(cluster, destinationId) == Phase.FROZEN);
+    SimulatedNetwork.Rule cut = cluster.getNetwork().isolate("c");
+    fixture.grid.runForMs(5_000);
+    stepDuringFreeze.run();
+    fixture.grid.runForMs(5_000);
+    cut.remove();
+    cluster.waitForResult(change);
+    fixture.grid.runForMs(3_000);
+  }
+
+  private static Phase getPhase(SimulatedCluster cluster, int partitionId) {
+    PartitionHost host =
+        requireNonNull(cluster.findOwner(partitionId)).getNode().getPartitionHost();
+    return requireNonNull(host.findOwnedState(partitionId)).getChange().getStatus().phase();
+  }
+
+  private static OutageFixture createFixtureOfThreeSites() {
+    return new OutageFixture(
+        List.of("b", "a", "c"),
+        PlacementLimits.DEFAULT,
+        grid -> {
+          grid.placeTransformer("T1", "S1", "b");
+          grid.placeTransformer("T3", "S2", "c");
+          grid.placeMeter("M24", "T2");
+        });
+  }
+
+  /** The destination's new owner lacks the proof that the meters had at their freeze. */
+  @Test
+  void aLongFreezeIsUnknownTimeAfterAFailoverOfTheDestination() {
+    OutageFixture fixture = createFixtureOfThreeSites();
+    fixture.sendLastGasp("M20");
+    fixture.grid.runForMs(1_000);
+    moveWithLongFreeze(
+        fixture,
+        () -> {
+          fixture.grid.getOwner("T1").kill();
+          fixture.restoreSupply("M20");
+        });
+
+    assertThat(fixture.listOutageEvents("meter/M21")).isEmpty();
+    assertThat((Long) fixture.listOutageEvents("meter/M20").getLast().value().get("unknown_ms"))
+        .isGreaterThan(10_000);
+    assertThat(fixture.grid.computeReport("transformer/T2").unknownSourceMs)
+        .isBetween(4 * 10_000L, 4 * 13_000L);
+  }
+
+  @Test
+  void aLongFreezeStartsNoOutageOfAMeterWithoutAFeed() {
+    OutageFixture fixture = createFixtureOfThreeSites();
+    fixture.gatewaysByMeter.put("M24", new QueuedGateway(fixture.cluster, "b", ""));
+    fixture.restoreSupply("M24");
+    fixture.grid.runForMs(1_000);
+    moveWithLongFreeze(fixture, () -> {});
+
+    assertThat(fixture.listOutageEvents("meter/M24")).isEmpty();
+  }
+
+  @Test
+  void aMoveDoesNotRestartTheSilenceTimeout() {
+    OutageFixture fixture = createFixture(true);
+    long startMs = fixture.grid.getNowMs();
+    fixture.valuesByMeter.remove("M20");
+    fixture.grid.runForMs(4_000);
+    fixture.grid.placeMeter("M20", "T3");
+    fixture.grid.applyTopology();
+    fixture.grid.runForMs(3_000);
+    fixture.restoreSupply("M20");
+    fixture.grid.runForMs(1_000);
+
+    List<RecordedEvent> events = fixture.listOutageEvents("meter/M20");
+    assertThat(events).hasSize(2);
+    assertThat(events.getFirst().unixMs()).isBetween(startMs - 600, startMs);
   }
 
   @Test

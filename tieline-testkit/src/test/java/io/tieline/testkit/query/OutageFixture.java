@@ -12,6 +12,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.events.OutageGrid;
 import io.tieline.testkit.simulation.events.QueuedGateway;
 import io.tieline.testkit.simulation.events.QueuedGateway.Values;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ final class OutageFixture {
 
   /** What each meter reports. One without an entry is silent. */
   final Map<String, Values> valuesByMeter = new LinkedHashMap<>();
+
+  /** The meters that are not behind {@link #gateway}. */
+  final Map<String, QueuedGateway> gatewaysByMeter = new HashMap<>();
 
   OutageFixture() {
     this(List.of("a"), PlacementLimits.DEFAULT, _ -> {});
@@ -53,6 +57,7 @@ final class OutageFixture {
     cluster.initialize(grid.buildGraph(), Map.of(), definition -> definition.withLimits(limits));
     gateway = new QueuedGateway(cluster, sites.getFirst(), "main");
     otherGateway = new QueuedGateway(cluster, sites.getFirst(), "other");
+    gatewaysByMeter.put("M10", otherGateway);
     reportPeriodically();
     grid.runForMs(3_000);
   }
@@ -67,7 +72,7 @@ final class OutageFixture {
   }
 
   void sendReading(String meter, Values values) {
-    (meter.equals("M10") ? otherGateway : gateway).addReading(meter, grid.getNowMs(), values);
+    gatewaysByMeter.getOrDefault(meter, gateway).addReading(meter, grid.getNowMs(), values);
   }
 
   void sendLastGasp(String meter) {

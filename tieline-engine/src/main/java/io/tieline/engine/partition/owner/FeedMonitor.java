@@ -216,7 +216,8 @@ final class FeedMonitor {
       long importedStartNs = importedProofs.getTimeoutStartNs(feed.getKey());
       if (importedStartNs != Proof.NO_TIME) {
         startNs = Math.min(startNs, importedStartNs);
-      } else if (local == null) {
+      } else if (!proofs.containsKey(feed.getKey())) {
+        // The writer's proof here covers no source that was frozen, for however long.
         startNs = Math.min(startNs, failoverDeadlineNs - log.getStaleAfterNs());
       }
       FeedProof proof = new FeedProof(log.getNowNs(), startNs + log.getStaleAfterNs());
@@ -226,6 +227,7 @@ final class FeedMonitor {
               local == null ? Long.MAX_VALUE : getPublishedNs(local));
       proof.provenNs = proof.confirmedNs;
       revision++;
+      hasStatusChanges |= !feed.isLost() && isExpired(proof);
       proofs.put(feed.getKey(), proof);
     }
   }

@@ -41,6 +41,18 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     return view >= 0 && !isFrozen(view);
   }
 
+  @Override
+  public boolean acceptsFeedChange(ActorAddress address) {
+    int view = graph.getViews().findOwnedView(address);
+    return view >= 0 && (!isFrozen(view) || hasImportedSources(view));
+  }
+
+  /** An origin has exported the state of such a view, and logs nothing more for it. */
+  private boolean hasImportedSources(int view) {
+    return graph.getViews().getNode(view).sources().intStream()
+        .anyMatch(graph.getRecording().getFreezes()::isImported);
+  }
+
   /** Returns whether the view has sources and all are frozen, as they are while it moves. */
   public boolean isFrozen(int view) {
     IntArrayList handles = graph.getViews().getNode(view).sources();

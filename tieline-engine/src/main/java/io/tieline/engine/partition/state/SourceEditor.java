@@ -101,6 +101,7 @@ public final class SourceEditor {
     IntConsumer freezer =
         handle -> {
           graph.getSources().freezeSource(handle);
+          new SourceObservations(graph).pauseSilenceTimeout(handle);
           if (startsTransit) {
             graph.statuses.startTransit(handle, graph.getNewestVersion());
           }
@@ -157,6 +158,7 @@ public final class SourceEditor {
     for (int handle : sources.frozenHandles.stream().toArray()) {
       if (!excludedActors.contains(graph.getSourceAddress(handle))) {
         sources.unfreezeSource(handle);
+        graph.getRecording().getFreezes().endFreeze(handle, graph.getWallClockMs());
         FeedTable.Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
         if (feed != null && feed.isTransitFeed()) {
           feed.releaseVersion = graph.getNewestVersion();

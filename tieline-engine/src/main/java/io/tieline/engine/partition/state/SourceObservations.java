@@ -37,10 +37,22 @@ public record SourceObservations(ActorGraph graph) {
         graph.getRecording().getFeedLosses().getEndMs(handle));
   }
 
-  /** Returns whether the source's silence may still be that of its feed, or of this partition. */
+  /** Returns whether the source's silence may still be that of its feed, partition or move. */
   public boolean isSilenceUndecided(int handle) {
     return graph.getSources().isUnreachable(handle)
-        || graph.getWallClockMs() < getObservedSinceMs(handle) + graph.getSilenceTimeoutMs(handle);
+        || graph.getWallClockMs() < getObservedSinceMs(handle) + graph.getSilenceTimeoutMs(handle)
+        || graph.getWallClockMs() < graph.getRecording().getFreezes().getTimeoutEndMs(handle);
+  }
+
+  /** Call this when a source is frozen. */
+  void pauseSilenceTimeout(int handle) {
+    if (graph.getSources().sweep.hasFormat5Rules) {
+      long startMs = Math.max(getObservedSinceMs(handle), getLastArrivalMs(handle));
+      graph
+          .getRecording()
+          .getFreezes()
+          .startFreeze(handle, graph.getWallClockMs(), startMs + graph.getSilenceTimeoutMs(handle));
+    }
   }
 
   /** Returns the time from which a source that is behind a lost feed counts as unknown here. */
@@ -54,6 +66,10 @@ public record SourceObservations(ActorGraph graph) {
   private long getFeedProofMs(int handle) {
     Feed feed = graph.getFeeds().findFeed(graph.getSources().getFeedId(handle));
     long proofMs = feed == null ? 0 : feed.getProofWallClockMs();
+    if (proofMs == 0 && feed != null && feed.isTransitFeed()) {
+      // The proof did not arrive with the source, whose feed was not lost at the freeze.
+      proofMs = graph.getRecording().getFreezes().getStartMs(handle);
+    }
     return proofMs == 0 ? graph.getWallClockMs() : Math.min(proofMs, graph.getWallClockMs());
   }
 
@@ -71,19 +87,32 @@ public record SourceObservations(ActorGraph graph) {
     } else if (!graph.getSources().isUnreachable(handle) && continues) {
       losses.setLoss(handle, startMs, graph.getWallClockMs());
     }
+    if (graph.getSources().isUnreachable(handle) && graph.getSources().isFrozen(handle)) {
+      // The loss can end before the owner may log a transition of the source.
+      graph.getRecording().startUnknownTime(handle, getUnknownStartMs(handle));
+    }
+  }
+
+  /** Returns the time from which a period of an unreachable source is unknown. */
+  public long getUnknownStartMs(int handle) {
+    return Math.max(getLossMs(handle), getObservedSinceMs(handle));
   }
 
   /** Returns the time of the source's last event, as {@link #getEventMs} has dated it. */
   public long getLastEventMs(int handle) {
     SourceTable sources = graph.getSources();
-    long arrivalMs =
-        convertToUnixMs(Math.max(sources.getActivityMs(handle), sources.getReportMs(handle)));
+    long arrivalMs = getLastArrivalMs(handle);
     long lagMs = sources.getClockLagMs(handle);
     return sources.getActivityMs(handle) >= sources.getReportMs(handle)
             && lagMs <= graph.getSilenceTimeoutMs(handle)
             && sources.identities.getShownTimestampMs(handle) <= arrivalMs
         ? arrivalMs - lagMs
         : arrivalMs;
+  }
+
+  private long getLastArrivalMs(int handle) {
+    SourceTable sources = graph.getSources();
+    return convertToUnixMs(Math.max(sources.getActivityMs(handle), sources.getReportMs(handle)));
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** The editable topology of the region R, and a reader of its events and reports. */
 public final class OutageGrid {
@@ -102,11 +103,14 @@ public final class OutageGrid {
   }
 
   public void applyTopology() {
+    cluster.waitForResult(startTopologyChange());
+  }
+
+  public CompletableFuture<?> startTopologyChange() {
     Graph graph = buildGraph();
     String site = cluster.listSites().getFirst();
-    cluster.waitForResult(
-        new TopologyEditor(cluster.createAdminClient(site), cluster.getNewestMap(site), site)
-            .applyChange(_ -> true, current -> TopologyPlanner.planChange(current, graph)));
+    return new TopologyEditor(cluster.createAdminClient(site), cluster.getNewestMap(site), site)
+        .applyChange(_ -> true, current -> TopologyPlanner.planChange(current, graph));
   }
 
   public SimulatedNode getOwner(String transformer) {

@@ -1,0 +1,102 @@
+package io.tieline.engine.recording;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sources that are frozen for a move, or were released recently, by handle.
+ *
+ * <p>A frozen source refuses its events, so its silence proves nothing, whatever its feed confirms.
+ * Its silence timeout therefore pauses at the freeze, and continues at the release.
+ */
+public final class SourceFreezes {
+  private static final long NOT_RELEASED = 0;
+
+  /**
+   * One freeze. The times are Unix times.
+   *
+   * @param remainingMs what was left of the silence timeout at {@code startMs}
+   * @param imported whether the source has arrived in this partition since {@code startMs}
+   */
+  record Freeze(long startMs, long remainingMs, long releaseMs, boolean imported) {
+    WireWriter write(WireWriter output) {
+      return output.writeVarLong(startMs).writeVarLong(remainingMs).writeVarLong(releaseMs).writeBoolean(imported);
+    }
+
+    static Freeze read(WireReader input) {
+      return new Freeze(input.readVarLong(), input.readVarLong(), input.readVarLong(), input.readBoolean());
+    }
+
+    Freeze withImported(boolean newImported) {
+      return new Freeze(startMs, remainingMs, releaseMs, newImported);
+    }
+
+    long getTimeoutEndMs() {
+      return releaseMs == NOT_RELEASED ? Long.MAX_VALUE : releaseMs + remainingMs;
+    }
+  }
+
+  private final SortedMap<Integer, Freeze> freezes = new TreeMap<>();
+
+  /** A source that is frozen already keeps its times. */
+  public void startFreeze(int handle, long nowMs, long timeoutEndMs) {
+    long pausedEndMs = getTimeoutEndMs(handle);
+    if (pausedEndMs == Long.MAX_VALUE) {
+      freezes.computeIfPresent(handle, (_, freeze) -> freeze.withImported(false));
+    } else {
+      long remainingMs = Math.max(0, Math.max(timeoutEndMs, pausedEndMs) - nowMs);
+      freezes.put(handle, new Freeze(nowMs, remainingMs, NOT_RELEASED, false));
+    }
+  }
+
+  public void endFreeze(int handle, long nowMs) {
+    freezes.computeIfPresent(
+        handle, (_, freeze) -> new Freeze(freeze.startMs(), freeze.remainingMs(), nowMs, false));
+  }
+
+  /** Returns when the timeout ends that the source's last freeze has paused; 0 without one. */
+  public long getTimeoutEndMs(int handle) {
+    Freeze freeze = freezes.get(handle);
+    return freeze == null ? 0 : freeze.getTimeoutEndMs();
+  }
+
+  /** Returns 0 unless the source is frozen, or was released recently. */
+  public long getStartMs(int handle) {
+    Freeze freeze = freezes.get(handle);
+    return freeze == null ? 0 : freeze.startMs();
+  }
+
+  /** Returns whether the source has arrived, and waits for its release. */
+  public boolean isImported(int handle) {
+    Freeze freeze = freezes.get(handle);
+    return freeze != null && freeze.imported();
+  }
+
+  @Nullable Freeze findFreeze(int handle) {
+    return freezes.get(handle);
+  }
+
+  /** {@code freeze} is null to forget the source. */
+  void setFreeze(int handle, @Nullable Freeze freeze) {
+    freezes.compute(handle, (_, _) -> freeze);
+  }
+
+  void removeExpiredFreezes(long nowMs) {
+    freezes.values().removeIf(freeze -> freeze.getTimeoutEndMs() < nowMs);
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output.writeList(
+        freezes.entrySet(),
+        (writer, entry) -> entry.getValue().write(writer.writeVarLong(entry.getKey())));
+  }
+
+  void restoreSnapshot(WireReader input) {
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      freezes.put(input.readVarInt(), Freeze.read(input));
+    }
+  }
+}
