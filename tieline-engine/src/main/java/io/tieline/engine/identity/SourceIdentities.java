@@ -242,6 +242,12 @@ public final class SourceIdentities {
     return timeMs - page[offset + RUN_FIRST_ARRIVAL_MS] >= durationMs;
   }
 
+  /** Returns whether {@link #extendEarlierRun} has recorded an event after {@code timeMs}. */
+  public boolean hasEarlierRunSince(int handle, long timeMs) {
+    return hasFlag(handle, HAS_EARLIER_RUN)
+        && earlierRuns.getValue(handle, RUN_LAST_ARRIVAL_MS) > timeMs;
+  }
+
   void copyMarks(int handle, long[] target, int offset) {
     if (hasFlag(handle, HAS_MARKS)) {
       System.arraycopy(

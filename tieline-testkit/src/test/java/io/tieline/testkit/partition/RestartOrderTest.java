@@ -114,6 +114,19 @@ class RestartOrderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLastGaspAtTheEndOfABacklogIsAnOutageAtOnce(boolean sendsMeasuredTimes) {
+    meter.sendsMeasuredTimes = sendsMeasuredTimes;
+    meter.reportReadings(1, 4, true);
+    Reading delayed = meter.measureReading(5, 5);
+    meter.cluster.runForMs(500);
+    Reading lastGasp = measureReading(6, 0, 0, NULL);
+    meter.cluster.runForMs(15_000);
+    meter.sendReadings(false, List.of(delayed, lastGasp));
+    assertField("confirmed_dark_meter_count", 1);
+  }
+
   @Test
   void aRisingRegisterOrdersReadingsAfterARebootWithoutAClock() {
     meter.sendReading(measureReading(2_450, 1, 230_000, 48_000));

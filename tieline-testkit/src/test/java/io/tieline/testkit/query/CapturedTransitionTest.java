@@ -172,6 +172,23 @@ class CapturedTransitionTest {
   }
 
   @Test
+  void aLastGaspAtTheEndOfAFeedsBacklogIsListedAtOnce() {
+    OutageFixture fixture = new OutageFixture();
+    fixture.otherGateway.paused = true;
+    fixture.grid.runForMs(1_000);
+    long lastGaspMs = fixture.grid.getNowMs();
+    fixture.sendLastGasp("M10");
+    fixture.grid.runForMs(15_000);
+    fixture.otherGateway.paused = false;
+    fixture.grid.runForMs(1_000);
+
+    assertThat(fixture.readField("T1", "confirmed_dark_meter_count")).isOne();
+    assertThat(fixture.listOutageEvents("meter/M10"))
+        .map(RecordedEvent::unixMs)
+        .containsExactly(lastGaspMs);
+  }
+
+  @Test
   void aStartDoesNotPrecedeThePreviousEnd() {
     OutageFixture fixture = new OutageFixture();
     OutageFixture.listMeters(2).forEach(fixture.valuesByMeter::remove);

@@ -2,10 +2,12 @@ package io.tieline.testkit.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.recording.Recording;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.event.RecordedEvent;
+import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -90,6 +92,16 @@ final class OutageFixture {
     return grid.listEvents(actor, "outage_start", "outage_end").stream()
         .filter(event -> event.view().equals(actor))
         .toList();
+  }
+
+  long readField(String transformer, String field) {
+    ViewSubscription subscription =
+        cluster
+            .addClient(cluster.listSites().getFirst())
+            .getLinkClient()
+            .subscribe(new ActorAddress("transformer", transformer), _ -> {});
+    cluster.waitUntil("a copy", 5_000_000_000L, () -> subscription.getSnapshot() != null);
+    return requireNonNull(subscription.getSnapshot()).getField(field);
   }
 
   Recording getOwnerRecording(String transformer) {

@@ -494,10 +494,13 @@ final class SourceUpdater {
     long ageMs = previousTimestampMs - event.getTimestampMs();
     long durationMs =
         hasFormat5Rules() ? graph.getSilenceTimeoutMs(handle) : graph.getSettings().silentAfterMs();
-    return ageMs < 0
-        || ageMs >= Timestamps.MAX_RESEND_AGE_MS
-        || sources.identities.extendEarlierRun(
-            handle, event.getTimestampMs(), graph.getTimeMs(), durationMs, hasFormat5Rules());
+    boolean precedesResends = ageMs >= Timestamps.MAX_RESEND_AGE_MS;
+    if (ageMs < 0 || (precedesResends && !hasFormat5Rules())) {
+      return true;
+    }
+    return sources.identities.extendEarlierRun(
+            handle, event.getTimestampMs(), graph.getTimeMs(), durationMs, hasFormat5Rules())
+        || precedesResends;
   }
 
   /** Returns the status that an event with {@code effect} gives to the cursor's source. */
@@ -553,11 +556,18 @@ final class SourceUpdater {
       return newStatus;
     }
     long confirmedStatus = confirmKnownZero(handle, newStatus);
-    // A queue that is draining may have later events, which only a short timeout can wait for.
-    boolean isSlow = graph.getExtendedTimeoutMs(handle) > 0;
     if (!hasFormat5Rules()) {
       return confirmedStatus;
-    } else if ((confirmedStatus & NOT_CURRENT) != 0) {
+    }
+    // The known zero supersedes the delayed events that were shown before it, but not those of a
+    // clock that has stepped back.
+    if (!backfill
+        && !sources.identities.hasEarlierRunSince(
+            handle, graph.getTimeMs() - graph.getSilenceTimeoutMs(handle))) {
+      confirmedStatus &= ~SourceTable.REPORTING;
+    }
+    boolean isSlow = graph.getExtendedTimeoutMs(handle) > 0;
+    if ((confirmedStatus & NOT_CURRENT) != 0) {
       return confirmedStatus | (isSlow ? SourceTable.STOPPED : 0);
     } else if ((confirmedStatus & SourceTable.SILENT) == 0) {
       // An earlier report must not make the source reporting once it becomes silent.
