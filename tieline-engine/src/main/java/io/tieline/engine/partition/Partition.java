@@ -26,6 +26,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.CatalogEdit;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -621,6 +622,14 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
                   loop, replica, readyOwner, this::proposeSubmittedCommand, closedRecorder));
     }
     closedRecorder = null;
+  }
+
+  /** See {@link Recorder#flushFrozenActors}. A fenced partition logs nothing before its edit. */
+  CompletableFuture<Boolean> flushFrozenActors() {
+    if (recorder == null && !fence.withholdsState()) {
+      throw new IllegalArgumentException(Recorder.CLOSED_MESSAGE);
+    }
+    return recorder == null ? CompletableFuture.completedFuture(true) : recorder.flushFrozenActors();
   }
 
   private void closeRecorder() {

@@ -46,6 +46,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The data partitions of one node. Every method runs on the node's event loop. */
@@ -404,6 +405,11 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
 
   public HistoryService getHistoryService() {
     return historyService;
+  }
+
+  /** Completes once the frozen actors of a partition that this node owns have their last events. */
+  public CompletableFuture<Boolean> flushFrozenActors(int partitionId) {
+    return Objects.requireNonNull(partitions.get(partitionId)).flushFrozenActors();
   }
 
   public @Nullable PartitionHistory findHistory(int partitionId) {

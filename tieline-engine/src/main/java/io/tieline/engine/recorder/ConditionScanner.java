@@ -186,7 +186,7 @@ final class ConditionScanner {
       RecordedActors actors = new RecordedActors(graph);
       views.readPublishedRow(view, row);
       boolean frozen = actors.isFrozen(view);
-      if (!frozen || actors.acceptsFeedChange(node.address())) {
+      if (!frozen || actors.hasImportedSources(view)) {
         scanFeeds(node);
       }
       if (frozen) {

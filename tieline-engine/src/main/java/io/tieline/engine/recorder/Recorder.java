@@ -3,17 +3,20 @@ package io.tieline.engine.recorder;
 import io.tieline.engine.partition.entry.EntryType;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.RecordedActors;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.recording.CaptureQueue;
 import io.tieline.engine.recording.CaptureQueue.Capture;
 import io.tieline.engine.recording.CaptureQueue.Position;
 import io.tieline.engine.recording.Recording;
+import io.tieline.engine.recording.Transition;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * The captured transitions precede a scan, because the present state follows them.
  */
 public final class Recorder {
+  public static final String CLOSED_MESSAGE = "the partition's owner logs no events at present";
+
   /** A view of views is sampled in each round. */
   private static final long ROUND_NS = 100_000_000;
 
@@ -57,6 +62,11 @@ public final class Recorder {
 
   /** The index of the transitions that are not yet applied; otherwise at most 0. */
   private long pendingIndex;
+
+  private List<Transition> pendingTransitions = List.of();
+
+  /** The result of {@link #flushFrozenActors}, until it is complete. */
+  private @Nullable CompletableFuture<Boolean> flush;
 
   /** Whether the last scan stopped at one of its limits. */
   private boolean backlog;
@@ -108,6 +118,25 @@ public final class Recorder {
     }
   }
 
+  /**
+   * Completes once the transitions are applied that actors had before their freeze. An export must
+   * wait for that, because no capture moves with its actor.
+   */
+  public CompletableFuture<Boolean> flushFrozenActors() {
+    if (flush == null && hasTransitionsOfFrozenActors()) {
+      flush = new CompletableFuture<>();
+      scanTimer.scheduleBy(loop.getNowNs());
+    }
+    return flush == null ? CompletableFuture.completedFuture(true) : flush;
+  }
+
+  private boolean hasTransitionsOfFrozenActors() {
+    RecordedActors actors = new RecordedActors(graph);
+    return pendingTransitions.stream().anyMatch(actors::isFrozen)
+        || viewCaptures.hasCapture(actors::isFrozen)
+        || graph.getRecording().getCaptures().hasCapture(actors::isFrozenSource);
+  }
+
   private void onViewChanged(int view) {
     if (!closed) {
       sampler.checkFeeds(view);
@@ -143,7 +172,8 @@ public final class Recorder {
 
   private void scanViews() {
     if (pendingIndex > 0
-        || graph.getRecording().getEvents().getUnsealedBytes() >= MAX_UNSEALED_BYTES) {
+        || (flush == null
+            && graph.getRecording().getEvents().getUnsealedBytes() >= MAX_UNSEALED_BYTES)) {
       return;
     }
     CaptureQueue queue = graph.getRecording().getCaptures();
@@ -175,14 +205,21 @@ public final class Recorder {
         complete ? queue.getOverflowMs() : 0,
         batch.transitions);
     pendingIndex = proposer.applyAsLong(entry.toByteArray());
-    if (pendingIndex < 0) {
+    if (pendingIndex > 0) {
+      pendingTransitions = batch.transitions;
+    } else {
       batch.transitions.forEach(
           transition -> scanner.markView(graph.getViews().findOwnedView(transition.view())));
     }
   }
 
   private void continueScan() {
-    if (backlog) {
+    CompletableFuture<Boolean> waiting = flush;
+    if (waiting != null && !hasTransitionsOfFrozenActors()) {
+      flush = null;
+      waiting.complete(true);
+    }
+    if (backlog || flush != null) {
       scanTimer.scheduleBy(loop.getNowNs() + 1);
     }
   }
@@ -195,6 +232,7 @@ public final class Recorder {
   public void onApplied(long index) {
     if (index == pendingIndex) {
       pendingIndex = 0;
+      pendingTransitions = List.of();
       viewCaptures.removeLoggedCaptures();
       continueScan();
     }
@@ -204,5 +242,8 @@ public final class Recorder {
     closed = true;
     roundTimer.cancel();
     scanTimer.cancel();
+    if (flush != null) {
+      flush.completeExceptionally(new IllegalArgumentException(CLOSED_MESSAGE));
+    }
   }
 }

@@ -30,7 +30,7 @@ final class ViewCaptures {
 
   /** Call this when a trigger field of the view's published row has changed. */
   void captureView(ActorGraph graph, ViewConditions conditions, int view) {
-    if (graph.getViews().getNode(view).isRemote()) {
+    if (graph.getViews().getNode(view).isRemote() || new RecordedActors(graph).isFrozen(view)) {
       return;
     }
     try {
@@ -74,11 +74,10 @@ final class ViewCaptures {
   /** Adds the transitions of up to {@code maxCount} captures, and returns whether those are all. */
   boolean addTransitions(ActorGraph graph, TransitionBatch batch, int maxCount) {
     proposedCount = Math.min(maxCount, captures.size());
-    RecordedActors actors = new RecordedActors(graph);
     captures.stream()
         .limit(proposedCount)
         .forEach(capture -> {
-          if (actors.acceptsView(capture.key().view())
+          if (graph.getViews().findOwnedView(capture.key().view()) >= 0
               && batch.containsView(capture.key()) != capture.starts()) {
             batch.addViewChange(capture.key(), capture.unixMs(), capture.value());
           }
@@ -95,6 +94,10 @@ final class ViewCaptures {
         lastCaptures.remove(capture.key());
       }
     }
+  }
+
+  boolean hasCapture(Predicate<ActorAddress> viewFilter) {
+    return captures.stream().anyMatch(capture -> viewFilter.test(capture.key().view()));
   }
 
   boolean isEmpty() {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,10 @@ public final class CaptureQueue {
   /** Returns up to {@code maxCount} of the oldest captures. */
   public List<Capture> listCaptures(int maxCount) {
     return captures.stream().limit(maxCount).toList();
+  }
+
+  public boolean hasCapture(IntPredicate handleFilter) {
+    return captures.stream().anyMatch(capture -> handleFilter.test(capture.handle()));
   }
 
   /** Returns since when captures are being dropped; 0 if they are not. */

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * The replicated state of a partition's events and samples.
  *
  * <p>Invariant: the events of each actor and condition alternate between start and end. An event is
- * appended only by the transition that changes the recorded state, a frozen actor has no
- * transitions, and its state moves with it. Any owner can therefore log the differences between the
+ * appended only by the transition that changes the recorded state, a frozen actor is exported
+ * only after its last transition, and its state moves with it. Any owner can therefore log the differences between the
  * graph and this state, without knowing what its predecessors have done.
  */
 public final class Recording {
@@ -49,14 +49,11 @@ public final class Recording {
 
   /** What the transitions need from the graph. */
   public interface Actors {
-    /** Returns false for a source that is moving or removed. */
-    boolean acceptsSource(int handle);
+    /** Returns whether the partition has the actor of {@code transition}. */
+    boolean hasActor(Transition transition);
 
-    /** Returns false for a view that is moving or removed. */
-    boolean acceptsView(ActorAddress view);
-
-    /** Like {@link #acceptsView}, but true for a view that has arrived. */
-    boolean acceptsFeedChange(ActorAddress view);
+    /** Returns whether it has that actor, and has frozen it for a move. */
+    boolean isFrozen(Transition transition);
 
     ActorAddress getSourceAddress(int handle);
 
@@ -209,12 +206,12 @@ public final class Recording {
     Body body = input.readEnum(Body.values());
     long nowMs = input.readVarLong();
     switch (body) {
-      case TRANSITIONS_V4 -> applyTransitions(input, actors);
+      case TRANSITIONS_V4 -> applyTransitions(input, actors, false);
       case TRANSITIONS -> {
         keepsEnds = true;
         captures.removeCaptures(CaptureQueue.Position.read(input));
         long overflowMs = input.readVarLong();
-        applyTransitions(input, actors);
+        applyTransitions(input, actors, true);
         if (overflowMs != 0) {
           captures.endOverflow();
           recordGap(
@@ -230,25 +227,17 @@ public final class Recording {
     flushEvents(nowMs);
   }
 
-  private void applyTransitions(WireReader input, Actors actors) {
+  private void applyTransitions(WireReader input, Actors actors, boolean acceptsFrozenActors) {
     for (Transition transition = null; input.hasRemaining(); ) {
       transition = Transition.read(transition, input);
-      applyTransition(transition, actors);
-    }
-  }
-
-  private void applyTransition(Transition transition, Actors actors) {
-    int handle = transition.argument();
-    if (transition.kind() == Transition.Kind.UNREACHABLE_COUNT) {
-      if (actors.acceptsFeedChange(transition.view())) {
-        applyViewTransition(transition);
+      if (!actors.hasActor(transition) || (!acceptsFrozenActors && actors.isFrozen(transition))) {
+        continue;
       }
-    } else if (handle == Transition.NO_SOURCE) {
-      if (actors.acceptsView(transition.view())) {
+      if (transition.concernsView()) {
         applyViewTransition(transition);
+      } else {
+        applySourceTransition(transition, actors.getSourceAddress(transition.argument()));
       }
-    } else if (actors.acceptsSource(handle)) {
-      applySourceTransition(transition, actors.getSourceAddress(handle));
     }
   }
 

@@ -59,4 +59,9 @@ public record Transition(
         input.readVarLong(),
         EventValues.read(input));
   }
+
+  /** Returns whether the actor is {@link #view}, rather than the source {@link #argument}. */
+  public boolean concernsView() {
+    return kind == Kind.UNREACHABLE_COUNT || argument == NO_SOURCE;
+  }
 }

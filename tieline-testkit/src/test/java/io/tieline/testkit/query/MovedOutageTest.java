@@ -15,6 +15,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.events.QueuedGateway;
+import io.tieline.testkit.simulation.events.QueuedGateway.Values;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -177,6 +178,28 @@ class MovedOutageTest {
     moveWithLongFreeze(fixture, () -> {});
 
     assertThat(fixture.listOutageEvents("meter/M24")).isEmpty();
+  }
+
+  /** Each request has whole outages, so the freeze follows some that are not logged. */
+  @Test
+  void shortConditionsJustBeforeAFreezeAreLogged() {
+    OutageFixture fixture = createFixture(true);
+    fixture.valuesByMeter.remove("M20");
+    int outageCount = 0;
+    for (String transformer : List.of("T3", "T1", "T2", "T3", "T1", "T2")) {
+      fixture.grid.placeMeter("M20", transformer);
+      var change = fixture.grid.startTopologyChange();
+      for (int remaining = 30; remaining > 0 || !change.isDone(); remaining--) {
+        fixture.sendReading("M20", Values.LAST_GASP);
+        fixture.grid.runForMs(5);
+        fixture.sendReading("M20", Values.SUPPLY);
+        fixture.grid.runForMs(5);
+        outageCount++;
+      }
+    }
+    fixture.grid.runForMs(2_000);
+
+    assertThat(fixture.listOutageEvents("meter/M20")).hasSize(2 * outageCount);
   }
 
   @Test

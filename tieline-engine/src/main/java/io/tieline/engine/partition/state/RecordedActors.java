@@ -10,6 +10,7 @@ import io.tieline.engine.recording.FormerLinks;
 import io.tieline.engine.recording.FormerLinks.DepartedView;
 import io.tieline.engine.recording.FormerLinks.MovedSource;
 import io.tieline.engine.recording.Recording;
+import io.tieline.engine.recording.Transition;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -31,24 +32,31 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
   private static final long MAX_FROZEN_MS = 600_000;
 
   @Override
-  public boolean acceptsSource(int handle) {
-    return handle < graph.getSources().getCount() && !graph.getSources().isFrozen(handle);
+  public boolean hasActor(Transition transition) {
+    SourceTable sources = graph.getSources();
+    return transition.concernsView()
+        ? graph.getViews().findOwnedView(transition.view()) >= 0
+        : transition.argument() < sources.getCount() && !sources.isRemoved(transition.argument());
   }
 
   @Override
-  public boolean acceptsView(ActorAddress address) {
-    int view = graph.getViews().findOwnedView(address);
-    return view >= 0 && !isFrozen(view);
+  public boolean isFrozen(Transition transition) {
+    return transition.concernsView()
+        ? isFrozen(transition.view())
+        : isFrozenSource(transition.argument());
   }
 
-  @Override
-  public boolean acceptsFeedChange(ActorAddress address) {
-    int view = graph.getViews().findOwnedView(address);
-    return view >= 0 && (!isFrozen(view) || hasImportedSources(view));
+  public boolean isFrozenSource(int handle) {
+    return graph.getSources().frozenHandles.get(handle);
   }
 
-  /** An origin has exported the state of such a view, and logs nothing more for it. */
-  private boolean hasImportedSources(int view) {
+  public boolean isFrozen(ActorAddress address) {
+    int view = graph.getViews().findOwnedView(address);
+    return view >= 0 && isFrozen(view);
+  }
+
+  /** Returns whether a frozen view is at its destination, where no export can follow. */
+  public boolean hasImportedSources(int view) {
     return graph.getViews().getNode(view).sources().intStream()
         .anyMatch(graph.getRecording().getFreezes()::isImported);
   }

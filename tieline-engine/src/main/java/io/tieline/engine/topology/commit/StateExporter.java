@@ -122,10 +122,14 @@ public final class StateExporter {
             input.readVarInt(),
             input.readVarInt());
     List<HistoryReference> references = openExport(request).listReferences(request.position());
+    CompletableFuture<Boolean> flush =
+        isExporting(state, request.change())
+            ? host.flushFrozenActors(partitionId)
+            : CompletableFuture.completedFuture(true);
     return (references.isEmpty()
             ? CompletableFuture.completedFuture(references)
             : joinJob(request, references, arrivalNs))
-        .thenApply(histories -> writeReply(request, histories, arrivalNs));
+        .thenCombine(flush, (histories, _) -> writeReply(request, histories, arrivalNs));
   }
 
   /**

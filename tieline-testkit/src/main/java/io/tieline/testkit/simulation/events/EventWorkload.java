@@ -6,9 +6,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.events.OutageMeter.Kind;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -29,9 +27,6 @@ public final class EventWorkload {
   private final OutageGrid grid;
   private final QueuedGateway faultyGateway;
   private final List<OutageMeter> meters = new ArrayList<>();
-
-  /** An outage that begins and ends just before its meter is frozen for a move is not logged. */
-  private final Set<String> movingMeterIds = new HashSet<>();
 
   private int nextTransformer;
   private int faultCount;
@@ -104,9 +99,7 @@ public final class EventWorkload {
         delayMs * NS_PER_MS,
         () -> {
           if (!finished) {
-            if (!movingMeterIds.contains(meter.id)) {
-              meter.toggleSupply();
-            }
+            meter.toggleSupply();
             scheduleToggle(meter);
           }
         });
@@ -145,14 +138,8 @@ public final class EventWorkload {
         random.nextBoolean() ? addTransformer() : pickElement(grid.listTransformers());
     List<String> movedIds =
         grid.listMeters(origin).stream().filter(_ -> movesAll || random.nextBoolean()).toList();
-    movingMeterIds.addAll(movedIds);
-    while (meters.stream()
-        .anyMatch(meter -> movedIds.contains(meter.id) && meter.getStableMs() < 2_000)) {
-      grid.runForMs(100);
-    }
     movedIds.forEach(id -> grid.placeMeter(id, destination));
     grid.applyTopology();
-    movingMeterIds.clear();
   }
 
   public int getFaultCount() {

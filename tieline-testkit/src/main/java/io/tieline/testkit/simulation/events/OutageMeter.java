@@ -39,7 +39,6 @@ final class OutageMeter {
   private final QueuedGateway gateway;
   private long lastReadingMs;
   private long lastDeliveryMs;
-  private long lastChangeDeliveryMs;
 
   OutageMeter(SimulatedWorld world, String id, Kind kind, QueuedGateway gateway) {
     this.world = world;
@@ -53,18 +52,12 @@ final class OutageMeter {
     return changeTimesMs.size() % 2 == 1;
   }
 
-  /** Returns for how long the gateway has had the reading of the last start or end. */
-  long getStableMs() {
-    return getNowMs() - lastChangeDeliveryMs;
-  }
-
   void toggleSupply() {
     boolean sendsReading = isDark() || kind != Kind.WITHOUT_LAST_GASP;
     changeTimesMs.add(sendsReading ? getNowMs() : lastReadingMs);
     if (sendsReading) {
       sendReading();
     }
-    lastChangeDeliveryMs = Math.max(getNowMs(), lastDeliveryMs);
   }
 
   private void reportPeriodically() {
