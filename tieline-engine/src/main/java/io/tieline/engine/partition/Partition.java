@@ -629,7 +629,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     if (recorder == null && !fence.withholdsState()) {
       throw new IllegalArgumentException(Recorder.CLOSED_MESSAGE);
     }
-    return recorder == null ? CompletableFuture.completedFuture(true) : recorder.flushFrozenActors();
+    return recorder == null
+        ? CompletableFuture.completedFuture(true)
+        : recorder.flushFrozenActors();
   }
 
   private void closeRecorder() {

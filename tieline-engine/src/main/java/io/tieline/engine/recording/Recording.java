@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * The replicated state of a partition's events and samples.
  *
  * <p>Invariant: the events of each actor and condition alternate between start and end. An event is
- * appended only by the transition that changes the recorded state, a frozen actor is exported
- * only after its last transition, and its state moves with it. Any owner can therefore log the differences between the
- * graph and this state, without knowing what its predecessors have done.
+ * appended only by the transition that changes the recorded state, a frozen actor is exported only
+ * after its last transition, and its state moves with it. Any owner can therefore log the
+ * differences between the graph and this state, without knowing what its predecessors have done.
  */
 public final class Recording {
   private static final ViewPeriods NO_VIEW_PERIODS = new ViewPeriods();
@@ -442,7 +442,8 @@ public final class Recording {
       switch (name) {
         case GAP_TAG -> inheritGap(view, input.readVarLong());
         case LOSS_TAG -> feedLosses.setLoss(handle, input.readVarLong(), input.readVarLong());
-        case FREEZE_TAG -> freezes.setFreeze(handle, SourceFreezes.Freeze.read(input).withImported(true));
+        case FREEZE_TAG ->
+            freezes.setFreeze(handle, SourceFreezes.Freeze.read(input).withImported(true));
         case END_TAG ->
             findOrAddPeriods(input.readString()).removeSource(handle, input.readVarLong());
         case PARENTS_TAG -> {

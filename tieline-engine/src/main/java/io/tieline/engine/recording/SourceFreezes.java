@@ -23,11 +23,16 @@ public final class SourceFreezes {
    */
   record Freeze(long startMs, long remainingMs, long releaseMs, boolean imported) {
     WireWriter write(WireWriter output) {
-      return output.writeVarLong(startMs).writeVarLong(remainingMs).writeVarLong(releaseMs).writeBoolean(imported);
+      return output
+          .writeVarLong(startMs)
+          .writeVarLong(remainingMs)
+          .writeVarLong(releaseMs)
+          .writeBoolean(imported);
     }
 
     static Freeze read(WireReader input) {
-      return new Freeze(input.readVarLong(), input.readVarLong(), input.readVarLong(), input.readBoolean());
+      return new Freeze(
+          input.readVarLong(), input.readVarLong(), input.readVarLong(), input.readBoolean());
     }
 
     Freeze withImported(boolean newImported) {

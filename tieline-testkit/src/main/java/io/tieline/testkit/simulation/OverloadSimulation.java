@@ -12,7 +12,8 @@ final class OverloadSimulation implements SeedRun {
   OverloadSimulation(SimulatedWorld world, Scenario scenario) {
     SimulatedCluster cluster = scenario.startNodes(world);
     workload =
-        new OverloadWorkload(cluster, graph -> scenario.initializeCluster(cluster, graph, Map.of()));
+        new OverloadWorkload(
+            cluster, graph -> scenario.initializeCluster(cluster, graph, Map.of()));
   }
 
   @Override

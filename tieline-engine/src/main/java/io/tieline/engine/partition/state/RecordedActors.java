@@ -57,7 +57,11 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
 
   /** Returns whether a frozen view is at its destination, where no export can follow. */
   public boolean hasImportedSources(int view) {
-    return graph.getViews().getNode(view).sources().intStream()
+    return graph
+        .getViews()
+        .getNode(view)
+        .sources()
+        .intStream()
         .anyMatch(graph.getRecording().getFreezes()::isImported);
   }
 

@@ -34,8 +34,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Transformers move while nodes, disks and paths are slow for tens of seconds. All meters keep their
- * supply, so none may have an outage, and no copy may claim a feed age that its readings lack.
+ * Transformers move while nodes, disks and paths are slow for tens of seconds. All meters keep
+ * their supply, so none may have an outage, and no copy may claim a feed age that its readings
+ * lack.
  */
 public final class OverloadWorkload {
   private static final long NS_PER_MS = 1_000_000;
@@ -188,8 +189,7 @@ public final class OverloadWorkload {
     }
     // The nodes finish a committed change whose command has timed out.
     CompletableFuture<?> change = grid.startTopologyChange();
-    cluster.waitUntil(
-        "a freeze", CHANGE_TIMEOUT_NS, () -> change.isDone() || hasFrozenPartition());
+    cluster.waitUntil("a freeze", CHANGE_TIMEOUT_NS, () -> change.isDone() || hasFrozenPartition());
     if (random.nextBoolean()) {
       grid.runForMs(random.nextLong(300));
       prolongChange();
@@ -273,7 +273,8 @@ public final class OverloadWorkload {
                     ? pickElement(gatewayHosts).getName()
                     : pickElement(cluster.listNodes()).getName());
         logStep("delaying the frames between " + peers + " and " + nodes + suffix);
-        delayFrames(peers, nodes.stream().map(SimulatedNode::getName).toList(), delayNs, durationNs);
+        delayFrames(
+            peers, nodes.stream().map(SimulatedNode::getName).toList(), delayNs, durationNs);
       }
     }
   }
