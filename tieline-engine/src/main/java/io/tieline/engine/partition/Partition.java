@@ -26,7 +26,6 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.CatalogEdit;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +36,8 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   final PendingCommands commands;
   final OwnerTimeEstimator ownerTime;
   final PartitionHistory history;
+  final WriteFence fence;
+  @Nullable Recorder recorder;
 
   private final PartitionHost host;
   private final EventLoop loop;
@@ -44,12 +45,10 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
   private final PartitionState state;
   private final ApplicationRunner runner;
   private final HeldVersionReporter heldVersions;
-  private final WriteFence fence;
   private final EpochGate epochGate;
   private boolean leading;
   private @Nullable PartitionOwner owner;
   private @Nullable RuleEvaluator rules;
-  private @Nullable Recorder recorder;
   private boolean serving;
 
   /** The index of the activation that this leader has proposed and not yet applied; otherwise 0. */
@@ -622,16 +621,6 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
                   loop, replica, readyOwner, this::proposeSubmittedCommand, closedRecorder));
     }
     closedRecorder = null;
-  }
-
-  /** See {@link Recorder#flushFrozenActors}. A fenced partition logs nothing before its edit. */
-  CompletableFuture<Boolean> flushFrozenActors() {
-    if (recorder == null && !fence.withholdsState()) {
-      throw new IllegalArgumentException(Recorder.CLOSED_MESSAGE);
-    }
-    return recorder == null
-        ? CompletableFuture.completedFuture(true)
-        : recorder.flushFrozenActors();
   }
 
   private void closeRecorder() {

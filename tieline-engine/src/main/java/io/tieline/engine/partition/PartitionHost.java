@@ -37,6 +37,7 @@ import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import io.tieline.engine.recorder.Recorder;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -407,9 +408,16 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
     return historyService;
   }
 
-  /** Completes once the frozen actors of a partition that this node owns have their last events. */
+  /** See {@link Recorder#flushFrozenActors}. A fenced partition logs nothing before its edit. */
   public CompletableFuture<Boolean> flushFrozenActors(int partitionId) {
-    return Objects.requireNonNull(partitions.get(partitionId)).flushFrozenActors();
+    Partition partition = Objects.requireNonNull(partitions.get(partitionId));
+    if (partition.recorder != null) {
+      return partition.recorder.flushFrozenActors();
+    }
+    if (!partition.fence.withholdsState()) {
+      throw new IllegalArgumentException(Recorder.CLOSED_MESSAGE);
+    }
+    return CompletableFuture.completedFuture(true);
   }
 
   public @Nullable PartitionHistory findHistory(int partitionId) {
