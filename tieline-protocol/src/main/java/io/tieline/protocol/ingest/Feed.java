@@ -218,8 +218,7 @@ final class Feed implements PartitionQueue.TokenListener {
       boolean refused = router.hasObsoleteOrigin(queue);
       for (IngestStream stream : streams) {
         acknowledged &= stream.isAcknowledged(queue, token.value, token.barrierNs);
-        Lane lane = stream.findLane(queue.queueIndex);
-        refused |= lane != null && lane.refusalNs >= token.receivedNs;
+        refused |= stream.findRefusalNs(queue) >= token.receivedNs;
       }
       if (!acknowledged) {
         return;
@@ -267,6 +266,7 @@ final class Feed implements PartitionQueue.TokenListener {
     if (presence == FeedPresence.ABSENT && !hasPendingEvents(queue)) {
       tokens.remove(queue);
     } else if (partition != null) {
+      streams.forEach(stream -> stream.detectImport(queue, value));
       Token token = new Token(value, router.loop.getNowNs());
       addToken(partition.pending, token);
       if (partition.moving) {

@@ -242,7 +242,7 @@ public final class IngestRouter {
     }
   }
 
-  private ClusterMap getMap() {
+  ClusterMap getMap() {
     ClusterMap map = directory.getMap();
     if (map == null) {
       throw new IllegalStateException("the cluster map has not arrived yet");

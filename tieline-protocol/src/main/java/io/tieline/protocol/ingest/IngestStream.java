@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ public final class IngestStream {
 
   /** When an event last returned to its caller with a retryable result. */
   long refusalNs = Long.MIN_VALUE;
+
+  /** By site index: when an event was last refused whose source may be anywhere in that site. */
+  private long[] siteRefusalTimesNs = {};
 
   private final boolean backfill;
   private final ResultListener listener;
@@ -195,8 +199,48 @@ public final class IngestStream {
     if (!lane.queue.route.isStalled()) {
       return Admission.BUSY;
     }
-    lane.refusalNs = nowNs;
+    recordRefusal(lane, source);
     return Admission.REFUSED;
+  }
+
+  /**
+   * Call this when an event of {@code source} leaves a stalled lane without an answer, or cannot
+   * enter it. Its route may be outdated, and no waiting event would then cause a verification.
+   */
+  void recordRefusal(Lane lane, int source) {
+    lane.refusalNs = router.loop.getNowNs();
+    OutdatedRoutes routes = verifier.getOutdatedRoutes();
+    if (!feed.isEmpty() && !backfill && routes.isUnconfirmed(source)) {
+      verifier.verifyRoutes(lane.queue, new int[] {source}, 1);
+      recordRefusal(siteIndex -> routes.isAbsent(source, siteIndex));
+    }
+  }
+
+  /** Records the refusal of an event whose source may be in any site but {@code absentSites}. */
+  void recordRefusal(IntPredicate absentSites) {
+    int formerCount = siteRefusalTimesNs.length;
+    int siteCount = router.getMap().getSites().size();
+    if (formerCount < siteCount) {
+      siteRefusalTimesNs = Arrays.copyOf(siteRefusalTimesNs, siteCount);
+      Arrays.fill(siteRefusalTimesNs, formerCount, siteCount, Long.MIN_VALUE);
+    }
+    for (int siteIndex = 0; siteIndex < siteCount; siteIndex++) {
+      if (!absentSites.test(siteIndex)) {
+        siteRefusalTimesNs[siteIndex] = router.loop.getNowNs();
+      }
+    }
+  }
+
+  /**
+   * Returns when an event was last refused whose source may be in the partition of {@code queue};
+   * {@link Long#MIN_VALUE} if none was.
+   */
+  long findRefusalNs(PartitionQueue queue) {
+    int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
+    Lane lane = findLane(queue.queueIndex);
+    return Math.max(
+        lane == null ? Long.MIN_VALUE : lane.refusalNs,
+        siteIndex < siteRefusalTimesNs.length ? siteRefusalTimesNs[siteIndex] : Long.MIN_VALUE);
   }
 
   /**
@@ -289,10 +333,7 @@ public final class IngestStream {
   /** Returns whether such an event waits outside the lane of {@code queue}. */
   boolean hasUnroutedEvents(PartitionQueue queue, long token, long barrierNs) {
     int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
-    if ((token & FeedToken.IMPORT_MASK) != 0) {
-      verifier.onImport(queue, token);
-    }
-    locator.restartOutdatedLookups();
+    detectImport(queue, token);
     if (locator.holdsBack(queue, token, barrierNs)) {
       return true;
     }
@@ -310,6 +351,17 @@ public final class IngestStream {
       }
     }
     return false;
+  }
+
+  /**
+   * If {@code token} reports a release, makes the events of moving sources hold back the feed from
+   * their acceptance on. Call it before a later attempt can start, which would not hold that token.
+   */
+  void detectImport(PartitionQueue queue, long token) {
+    if ((token & FeedToken.IMPORT_MASK) != 0) {
+      verifier.onImport(queue, token);
+    }
+    locator.restartOutdatedLookups();
   }
 
   List<Lane> getLanes() {

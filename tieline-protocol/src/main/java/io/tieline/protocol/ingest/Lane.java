@@ -274,7 +274,7 @@ final class Lane {
     queue.removeBatch(batch);
     for (int index = 0; index < batch.getCount() && !stream.isClosed(); index++) {
       if (batch.sources()[index] != Batch.REDIRECTED) {
-        refusalNs = stream.router.loop.getNowNs();
+        stream.recordRefusal(this, batch.sources()[index]);
         reportResult(batch, index, EventResult.OVERLOADED);
       }
     }

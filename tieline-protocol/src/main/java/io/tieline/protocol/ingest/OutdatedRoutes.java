@@ -125,6 +125,10 @@ final class OutdatedRoutes {
     getAbsentSources(siteIndex).set(source);
   }
 
+  boolean isAbsent(int source, int siteIndex) {
+    return getAbsentSources(siteIndex).get(source);
+  }
+
   /** Call this for a batch whose partition had all of its sources. */
   void onBatchApplied(Batch batch) {
     if (hasRoutes() && batch.oldestNs() >= epochStartNs) {

@@ -128,8 +128,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     for (var entries = unconfirmedTokens.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<PartitionQueue, Long> entry = entries.next();
       PartitionQueue queue = entry.getKey();
-      Lane lane = stream.findLane(queue.queueIndex);
-      if ((lane == null || lane.refusalNs == Long.MIN_VALUE)
+      if (stream.findRefusalNs(queue) == Long.MIN_VALUE
           && !stream.router.hasObsoleteOrigin(queue)
           && stream.isAcknowledged(queue, entry.getValue(), Long.MAX_VALUE - 1)) {
         queue.confirmFeed(key, entry.getValue());
@@ -155,7 +154,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     long token = unconfirmedTokens.getOrDefault(lane.queue, FeedToken.NO_TOKEN);
     return lane.hasSingleBatch()
             && !stream.router.hasObsoleteOrigin(lane.queue)
-            && lane.refusalNs == Long.MIN_VALUE
+            && stream.findRefusalNs(lane.queue) == Long.MIN_VALUE
             && !stream.hasUnroutedEvents(lane.queue, token, Long.MAX_VALUE - 1)
         ? token
         : FeedToken.NO_TOKEN;

@@ -247,17 +247,18 @@ final class RouteVerifier {
             if (startEpoch != outdatedRoutes.getEpoch()) {
               return;
             }
-            if (location < 0 && unchangedIndexes.get(idIndex)) {
-              outdatedRoutes.onConfirmed(batch.get(idIndex));
-            } else {
-              completeLookup(
-                  batch.get(idIndex), location, siteIndex -> absences[siteIndex].get(idIndex));
-            }
+            completeLookup(
+                batch.get(idIndex),
+                location,
+                unchangedIndexes.get(idIndex),
+                siteIndex -> absences[siteIndex].get(idIndex));
           }
         });
   }
 
-  private void completeLookup(int source, long location, IntPredicate absentInSite) {
+  /** {@code unchanged} is whether a replica has named the present route, which it may have missed. */
+  private void completeLookup(
+      int source, long location, boolean unchanged, IntPredicate absentInSite) {
     long route = sources.getRoute(source);
     if (route == SourceTable.NO_ROUTE) {
       return;
@@ -268,10 +269,21 @@ final class RouteVerifier {
       timer.scheduleBy(router.loop.getNowNs());
       return;
     }
+    int routeSiteIndex = PartitionInfo.getSiteIndex(partitionId);
+    boolean absentElsewhere = true;
+    boolean stableElsewhere = true;
     for (int siteIndex = 0; siteIndex < topologyVersions.size(); siteIndex++) {
-      if (siteIndex != PartitionInfo.getSiteIndex(partitionId)
-          && (topologyVersions.get(siteIndex) == 0 || !absentInSite.test(siteIndex))) {
-        inconclusiveSources.set(source);
+      if (siteIndex != routeSiteIndex) {
+        absentElsewhere &= absentInSite.test(siteIndex);
+        stableElsewhere &= topologyVersions.get(siteIndex) != 0;
+      }
+    }
+    if (unchanged && absentElsewhere) {
+      outdatedRoutes.onConfirmed(source);
+    } else if (!absentElsewhere || !stableElsewhere) {
+      inconclusiveSources.set(source);
+      if (unchanged) {
+        outdatedRoutes.onAbsent(source, routeSiteIndex);
       }
     }
   }

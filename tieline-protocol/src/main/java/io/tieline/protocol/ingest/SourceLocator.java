@@ -152,6 +152,7 @@ final class SourceLocator {
     if (lookup != null && lookup.unreachable) {
       if (!hasSpaceForUnreachableEvents()) {
         lookup.retentionEndNs = router.loop.getNowNs() + REFUSAL_RETENTION_NS;
+        recordRefusal(lookup);
         return IngestStream.Admission.REFUSED;
       }
     } else if (!hasSpace()
@@ -160,6 +161,10 @@ final class SourceLocator {
     }
     addEvent(getLookup(id, false), rows, offset, tag, router.loop.getNowNs());
     return IngestStream.Admission.ACCEPTED;
+  }
+
+  private void recordRefusal(Lookup lookup) {
+    stream.recordRefusal(siteIndex -> (lookup.absentSites & getSiteBit(siteIndex)) != 0);
   }
 
   /**
@@ -478,6 +483,9 @@ final class SourceLocator {
     lookups.remove(lookup.id);
     if (location == Directory.UNREACHABLE) {
       retainUnreachableId(lookup);
+      if (lookup.eventCount > 0) {
+        recordRefusal(lookup);
+      }
     }
     if (location < 0) {
       EventResult result =

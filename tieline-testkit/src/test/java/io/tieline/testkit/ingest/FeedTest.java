@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -202,6 +203,75 @@ class FeedTest {
     local.overloadedHandles.clear();
     gateway.writeFor(1000, "a1");
     assertThat(local.getFeedAgeMs()).isLessThan(300);
+  }
+
+  /** Each release is at another phase of the retries, while the lane has batches in flight. */
+  @Test
+  void confirmsNoTokenFromAfterAReleaseBeforeTheFrozenSourcesEvent() {
+    local.commitDelayNs = 60 * MS;
+    ScriptedGateway gateway = startGateway();
+    for (int round = 0; round < 50; round++) {
+      long handle = 10 + round;
+      gateway.writeEvent("b" + handle);
+      gateway.writeFor(300, "a1");
+      remote.frozenHandles.add(handle);
+      gateway.writeEvent("b" + handle);
+      ScriptedGateway.Write write = gateway.writes.getLast();
+      gateway.writeFor(300 + 10 * round, "a1");
+      remote.movedHandles.add(handle);
+      cluster.movedSiteIndexes.put("b" + handle, 0);
+      local.importNumber = round % FeedToken.IMPORT_MASK + 1;
+      long releaseNs = cluster.world.getTimeNs();
+      local.confirmationListener =
+          token -> assertThat(token < releaseNs || write.result != null).isTrue();
+      gateway.writeFor(700, "a1");
+      assertThat(local.feedProofNs).isGreaterThan(releaseNs);
+    }
+  }
+
+  /** Moves b2 to site a, without an answer of its former owner. Returns the time of that. */
+  private long moveSourceToLocalPartition() {
+    cluster.movedSiteIndexes.put("b2", 0);
+    cluster.updateSite("b", site -> site.withTopology(site.topologyVersion() + 1, true));
+    return cluster.world.getTimeNs();
+  }
+
+  private void assertThatLocalPartitionWaitsForMovedSource(ScriptedGateway gateway, long moveNs) {
+    for (int step = 0; step < 150; step++) {
+      gateway.writeFor(10, "b2");
+      if (local.savedEvents.stream().noneMatch(event -> event.handle() == 2)) {
+        assertThat(local.feedProofNs).isLessThanOrEqualTo(moveNs);
+      }
+    }
+  }
+
+  @Test
+  void aRefusedEventWithAnOutdatedRouteHoldsBackItsNewPartition() {
+    RouterOptions options = new RouterOptions(32, 5 * MS, 600);
+    ScriptedGateway gateway =
+        new ScriptedGateway(
+            cluster,
+            cluster.createRouter(cluster.startClient(Role.INGEST), options),
+            "gateway",
+            false);
+    Stream.of("a1", "b1", "b2").forEach(gateway::writeEvent);
+    gateway.writeFor(1_000);
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    gateway.writeFor(1_000, "b1");
+
+    assertThatLocalPartitionWaitsForMovedSource(gateway, moveSourceToLocalPartition());
+    assertThat(local.getFeedAgeMs()).isLessThan(300);
+  }
+
+  @Test
+  void aLaggingReplicaDoesNotConfirmARouteWhileAnotherSiteIsSilent() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(1_000, "a1", "b2");
+    gateway.writeFor(200);
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    cluster.hasOnlyLaggingReplica = true;
+
+    assertThatLocalPartitionWaitsForMovedSource(gateway, moveSourceToLocalPartition());
   }
 
   @Test

@@ -43,6 +43,10 @@ final class ScriptedCluster {
   final Map<String, Integer> movedSiteIndexes = new HashMap<>();
   private final Map<String, Integer> addedPartitionIds = new HashMap<>();
   PathConditions crossSiteConditions = PathConditions.withDelay(40 * MS);
+
+  /** Whether a replica that has missed all moves answers look-ups, and no other site does. */
+  boolean hasOnlyLaggingReplica;
+
   int locatedIdCount;
   private ClusterMap map;
   private int clientCount;
@@ -165,6 +169,10 @@ final class ScriptedCluster {
       locatedIdCount += ids.size();
       for (int index = 0; index < ids.size(); index++) {
         String id = ids.get(index);
+        if (hasOnlyLaggingReplica) {
+          locateAtLaggingReplica(id, index, listener);
+          continue;
+        }
         int siteIndex = movedSiteIndexes.getOrDefault(id, id.charAt(0) - 'a');
         boolean unreachable = siteIndex != 0 && crossSiteConditions.isBlocked();
         long location =
@@ -183,6 +191,19 @@ final class ScriptedCluster {
             unreachable ? 900 * MS : siteIndex == 0 ? MS : 80 * MS,
             () -> client.execute(() -> listener.onLocation(idIndex, location)));
       }
+    }
+
+    private void locateAtLaggingReplica(String id, int idIndex, LocationListener listener) {
+      long location =
+          Directory.createLocation(
+              partitions.get(id.charAt(0) - 'a').id, Integer.parseInt(id.substring(1)));
+      world.schedule(
+          MS,
+          () ->
+              client.execute(() ->
+                  listener.onLocation(
+                      idIndex,
+                      listener.acceptsLocation(idIndex, location) ? location : UNREACHABLE)));
     }
 
     @Override

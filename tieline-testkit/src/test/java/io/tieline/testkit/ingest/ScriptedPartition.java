@@ -36,6 +36,7 @@ final class ScriptedPartition {
   long commitDelayNs = ScriptedCluster.MS;
   boolean refusesBackfill;
   boolean refusesCurrentEvents;
+  long importNumber;
   int refusedBatchCount;
   int maxBatchEventCount;
   int maxUnansweredCountPerSource;
@@ -97,7 +98,7 @@ final class ScriptedPartition {
 
       @Override
       public long createFeedToken(String feed) {
-        return world.getTimeNs() & ~FeedToken.IMPORT_MASK;
+        return world.getTimeNs() & ~FeedToken.IMPORT_MASK | importNumber;
       }
 
       @Override
