@@ -14,7 +14,7 @@ Events also stayed with the parent of their own time, so replacing a transformer
 
 The scan remains for what no reading causes: silence, lost feeds, and the state after a move or an overflow. It runs only once the entry has every queued capture.
 
-A queue does not move with an actor. Exported states must not depend on the replica, so a condition that begins and ends just before a freeze is still lost.
+A queue does not move with an actor, because exported states must not depend on the replica. [An export waits](bugs/short-outage-before-freeze.md) until its captures are logged.
 
 ## The cost per reading
 
