@@ -140,13 +140,13 @@ final class DelayClassifier {
   }
 
   /**
-   * An old first reading does. A gap restarts a probation, and starts one for a stopped clock or
+   * An old first reading does. A gap that begins during a probation restarts it, and starts one for a stopped clock or
    * after a delayed offset.
    */
   private boolean mayNeedProbation(Measurement reading) {
     return previous == null
         ? reading.getClockErrorNs() < TIMELY_NS - MAX_CLOCK_ERROR_NS
-        : (!hasRunningClock || hasDelayedOffset || reading.measuredNs <= settledNs)
+        : (!hasRunningClock || hasDelayedOffset || previous.measuredNs <= settledNs)
             && (reading.measuredNs - previous.measuredNs > toleranceNs
                 || reading.number > previous.number + 1
                 || (!hasRunningClock && hasCounterFallen(previous, reading))

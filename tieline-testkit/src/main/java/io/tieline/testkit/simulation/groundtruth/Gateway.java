@@ -68,10 +68,10 @@ final class Gateway {
   /** The latest time at which a request to retire the feed may take effect. */
   private long retirementDeadlineNs = -1;
 
-  /** When the feed was last known to be retired, and when the gateway started again after that. */
-  private long retiredNs = -1;
+  /** When the feed was known to be retired, and when the gateway started again after that. */
+  private record Retirement(long timeNs, long restartNs) {}
 
-  private long retiredUntilNs = -1;
+  private final List<Retirement> retirements = new ArrayList<>();
 
   Gateway(
       SimulatedWorld world,
@@ -235,8 +235,9 @@ final class Gateway {
               if (!report.unreachableSites().contains(site)
                   && !disruptions.isSiteExempt(site, nowNs)) {
                 retirementDeadlineNs = world.getTimeNs();
-                retiredNs = retirementDeadlineNs < restartNs ? retirementDeadlineNs : -1;
-                retiredUntilNs = restartNs;
+                if (retirementDeadlineNs < restartNs) {
+                  retirements.add(new Retirement(retirementDeadlineNs, restartNs));
+                }
               }
             });
   }
@@ -261,13 +262,14 @@ final class Gateway {
 
   /** A retirement after {@code imageNs} may or may not survive the rollback. */
   void recordRollback(String rolledBackSite, long imageNs) {
-    if (site.equals(rolledBackSite) && retiredNs >= imageNs) {
-      retiredNs = -1;
+    if (site.equals(rolledBackSite)) {
+      retirements.removeIf(retirement -> retirement.timeNs() >= imageNs);
     }
   }
 
   boolean wasRetiredBetween(long fromNs, long toNs) {
-    return fromNs < retiredNs && retiredNs < toNs;
+    return retirements.stream()
+        .anyMatch(retirement -> fromNs < retirement.timeNs() && retirement.timeNs() < toNs);
   }
 
   boolean hasExpiredProof(long nowNs) {
@@ -289,7 +291,8 @@ final class Gateway {
 
   /** Returns whether the feed may count as lagging or lost at any time between the two. */
   boolean mayBeLost(long fromNs, long toNs) {
-    if (wasRetiredBetween(0, fromNs) && toNs < retiredUntilNs) {
+    if (retirements.stream()
+        .anyMatch(retirement -> retirement.timeNs() < fromNs && toNs < retirement.restartNs())) {
       return false;
     }
     for (Interruption interruption : interruptions) {
