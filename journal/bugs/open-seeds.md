@@ -64,6 +64,7 @@ On 3b3de2b8, which lacks the router's fix, 5 of the 20,000 seeds from 9200000 fa
 | Near 619c9a62, `closed-loop` 94532 | After the faults, a shed is executed but stays `unknown` | Ownership returned to the preferred node while the receiver was answering late, so neither owner got an answer in time, and the shed load no longer met the condition. The state is right. The check now accepts it if answers are late and two processes attempted the command |
 | a255d6dd, `closed-loop` 88219 | `repairSomeExtremes` throws, and a replica stops | A follower applied a batch after its partition's last view had left. Fixed by 1efc83b1; `DefinitionTest` |
 | 619c9a62, `closed-loop` 7600112 | A shed is never restored | One partition refused a renaming, and another spread its wildcard. Fixed by 4e1cc8be; `DispatcherTest` |
+| c2c65aa3, `ground-truth` 266 | `FALSE_DEGRADED`: a meter whose clock is 7 h slow is held after its gateway has stopped for 21 s | The stop began in the meter's first probation, and so restarted it, as documented. The oracle looked only at the end of the gap, which was after its bound of 47 s. It now looks at the start, and the seed passes on that commit with it |
 | 5094333c, `site-loss` 9100180 | As 88244 | The same; it passes on that commit with the corrected gateway |
 
 ## Sweeps before 0.3.0
@@ -106,4 +107,4 @@ On 92b0d38b, 284 seeds from 1001 ran all eleven workloads, and two runs failed. 
 | Workload and seed | How it shows | Cause | State |
 |---|---|---|---|
 | `site-loss` 1269 | `READING_NOT_STORED`: 21 readings of a meter are missing after a takeover, although they precede the printed time | The first holder got their segment at 11.3 s. The second crashed at 11.8 s without it, the site was destroyed at 12.5 s, and a bit of the only copy flipped at 14.2 s. The owner logs the lost segment, but the takeover's time does not allow for it | [Fixed](takeover-time-ignores-damaged-segment.md) |
-| `rolled-back-commands` 1068 | `UNFLAGGED_FEED_LOSS` on a degraded view, just after a retired feed has returned | The feed was retired at 11.2 and 15.5 s, and its site rolled back to 12.5 s. The oracle keeps only the last retirement and discards it with the rollback, so it misses that the meters joined anew. The seed passes if it keeps that retirement | Open in the oracle |
+| `rolled-back-commands` 1068 | `UNFLAGGED_FEED_LOSS` on a degraded view, just after a retired feed has returned | The feed was retired at 11.2 and 15.5 s, and its site rolled back to 12.5 s. The oracle keeps only the last retirement and discards it with the rollback, so it misses that the meters joined anew. | The oracle now keeps every retirement, and the seed passes on that commit with it |

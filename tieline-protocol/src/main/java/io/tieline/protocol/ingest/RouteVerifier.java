@@ -256,7 +256,9 @@ final class RouteVerifier {
         });
   }
 
-  /** {@code unchanged} is whether a replica has named the present route, which it may have missed. */
+  /**
+   * {@code unchanged} is whether a replica has named the present route, which it may have missed.
+   */
   private void completeLookup(
       int source, long location, boolean unchanged, IntPredicate absentInSite) {
     long route = sources.getRoute(source);

@@ -140,8 +140,8 @@ final class DelayClassifier {
   }
 
   /**
-   * An old first reading does. A gap that begins during a probation restarts it, and starts one for a stopped clock or
-   * after a delayed offset.
+   * An old first reading does. A gap that begins during a probation restarts it, and starts one for
+   * a stopped clock or after a delayed offset.
    */
   private boolean mayNeedProbation(Measurement reading) {
     return previous == null
