@@ -524,7 +524,7 @@ public final class ChangeState {
         ActorChanges.create(
             versions.editVersion(), getEdit(), actor -> graph.findHandle(actor) >= 0);
     retainedExports.retainDepartures(status, getEdit(), graph, rules);
-    RecoverySteps.importArchivedRules(graph, getEdit(), rules);
+    Set<ActorAddress> currentViews = RecoverySteps.importArchivedRules(graph, getEdit(), rules);
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
     RecoverySteps.reportMissingStates(graph, getEdit(), states.keySet());
@@ -537,7 +537,7 @@ public final class ChangeState {
       siteLinks = getEdit().siteLinks();
     }
     new RecordedActors(edited).importArrivals(states.values(), getEdit().recovery() != null);
-    RecoverySteps.completeRuleMoves(edited, getEdit(), rules, index);
+    RecoverySteps.completeRuleMoves(edited, getEdit(), rules, currentViews, index);
     versions = getEdit().versions();
     status = status.withPhase(Phase.ACTIVATED);
     return edited;

@@ -8,6 +8,7 @@ import io.tieline.engine.partition.state.SourceEditor;
 import io.tieline.engine.partition.state.StagedImports;
 import io.tieline.engine.rule.book.RuleBook;
 import io.tieline.runtime.wire.WireReader;
+import java.util.HashSet;
 import java.util.Set;
 
 /** The steps of a change that depend on its edit's {@link EditRecovery}. */
@@ -51,21 +52,49 @@ final class RecoverySteps {
     }
   }
 
-  static void importArchivedRules(ActorGraph graph, PartitionEdit edit, RuleBook rules) {
+  /**
+   * Stages the archived rules, before {@code edit} is applied. The archives have the exports to
+   * every partition, which are outdated for a view whose rules this one has kept.
+   *
+   * @return those views
+   */
+  static Set<ActorAddress> importArchivedRules(
+      ActorGraph graph, PartitionEdit edit, RuleBook rules) {
     EditRecovery recovery = edit.recovery();
-    if (recovery != null) {
-      for (byte[] bytes : recovery.rules()) {
-        rules.importRules(new WireReader(bytes), view -> true, graph.getTimeMs());
-      }
+    if (recovery == null || recovery.rules().isEmpty()) {
+      return Set.of();
     }
+    // The first export of a rule wins.
+    for (byte[] bytes : rules.format5 ? recovery.rules().reversed() : recovery.rules()) {
+      rules.importRules(new WireReader(bytes), view -> true, graph.getTimeMs());
+    }
+    if (!rules.format5) {
+      return Set.of();
+    }
+    Set<ActorAddress> currentViews = new HashSet<>();
+    rules.getRules().forEach(state -> currentViews.add(state.getKey().view()));
+    rules.arrivals.keySet().forEach(key -> currentViews.add(key.view()));
+    currentViews.removeIf(view -> graph.findHandle(view) < 0);
+    recovery.replacedActors().forEach(currentViews::remove);
+    rules.listMovingViews().forEach(currentViews::remove);
+    rules.arrivals.keySet().removeIf(key -> currentViews.contains(key.view()));
+    return currentViews;
   }
 
-  /** An archived rule may have sent commands since its export, so its last action is unknown. */
-  static void completeRuleMoves(ActorGraph graph, PartitionEdit edit, RuleBook rules, long index) {
+  /**
+   * The rules of a view outside {@code currentViews} may have sent commands since their export, so
+   * their last action is unknown.
+   */
+  static void completeRuleMoves(
+      ActorGraph graph,
+      PartitionEdit edit,
+      RuleBook rules,
+      Set<ActorAddress> currentViews,
+      long index) {
     EditRecovery recovery = edit.recovery();
     rules.completeMoves(index, graph, recovery == null ? edit.listDeletedActors() : Set.of());
     if (recovery != null && !recovery.rules().isEmpty()) {
-      rules.forgetActions(index, graph, graph.getWallClockMs());
+      rules.forgetActions(index, graph, graph.getWallClockMs(), currentViews);
     }
   }
 }

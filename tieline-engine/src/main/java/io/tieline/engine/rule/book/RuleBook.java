@@ -477,9 +477,15 @@ public final class RuleBook {
    * A rule that has decided in the current history keeps its state.
    */
   public void forgetActions(long index, ActorGraph graph, long wallClockMs) {
+    forgetActions(index, graph, wallClockMs, Set.of());
+  }
+
+  /** The states of {@code keptViews} are known to be current. */
+  public void forgetActions(
+      long index, ActorGraph graph, long wallClockMs, Set<ActorAddress> keptViews) {
     markAllChanged();
     for (RuleState state : getRules()) {
-      if (state.historyId != graph.getHistory().getId()) {
+      if (state.historyId != graph.getHistory().getId() && !keptViews.contains(state.rule.view())) {
         losses.cancelRequest(index, state, graph, "a loss of history");
         state.forgetHistory(index, wallClockMs, format5);
       }
@@ -625,6 +631,14 @@ public final class RuleBook {
     return getRules().stream()
         .filter(state -> !state.removed && !state.wildcard)
         .map(state -> state.rule.name())
+        .toList();
+  }
+
+  /** Returns the views whose rules are frozen for an export. */
+  public List<ActorAddress> listMovingViews() {
+    return getRules().stream()
+        .filter(state -> state.moving)
+        .map(state -> state.rule.view())
         .toList();
   }
 
