@@ -504,7 +504,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
             new HistoryEntries(graph, target.getChange())
                 .applyForcedRecovery(index, discontinuity, 0);
             SourceEditor.holdSlowSources(graph, index, Long.MAX_VALUE);
-            target.getRules().forgetActions(index, graph, discontinuity.wallClockMs());
+            target.getRules().losses.forgetActions(index, graph, discontinuity.wallClockMs());
             target.getChange().requestVerification(Verification.RESTORED);
           });
     }

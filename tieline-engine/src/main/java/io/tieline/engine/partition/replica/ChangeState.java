@@ -313,7 +313,7 @@ public final class ChangeState {
         if (input.hasRemaining()) {
           SourceEditor.holdSlowSources(graph, index, Long.MAX_VALUE);
         }
-        rules.forgetActions(index, graph, loss.wallClockMs());
+        rules.losses.forgetActions(index, graph, loss.wallClockMs());
         SourceTable sources = graph.getSources();
         sources
             .getHistory()

@@ -109,7 +109,7 @@ public final class HistoryEntries {
     boolean revealsLoss = graph.getHistory().revealsLoss(held);
     if (revealsLoss) {
       graph.getHistory().recordLoss(held, discontinuity.wallClockMs());
-      rules.forgetActions(index, graph, discontinuity.wallClockMs());
+      rules.losses.forgetActions(index, graph, discontinuity.wallClockMs());
     }
     if (needsJump(held)) {
       graph.startHistory(

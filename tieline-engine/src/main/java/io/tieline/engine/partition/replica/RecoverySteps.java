@@ -94,7 +94,7 @@ final class RecoverySteps {
     EditRecovery recovery = edit.recovery();
     rules.completeMoves(index, graph, recovery == null ? edit.listDeletedActors() : Set.of());
     if (recovery != null && !recovery.rules().isEmpty()) {
-      rules.forgetActions(index, graph, graph.getWallClockMs(), currentViews);
+      rules.losses.forgetActions(index, graph, graph.getWallClockMs(), currentViews);
     }
   }
 }

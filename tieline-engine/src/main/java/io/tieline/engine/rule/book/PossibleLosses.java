@@ -1,10 +1,12 @@
 package io.tieline.engine.rule.book;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.protocol.link.HeldVersion;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a {@link RuleBook} may lack because committed entries may have been lost. Each such loss
@@ -57,6 +59,26 @@ public final class PossibleLosses {
       if (state.getCommandRule().armed()) {
         state.mayLackCommands = true;
         cancelRequest(index, state, graph, "a restart");
+      }
+    }
+  }
+
+  /**
+   * Lets either action follow after committed entries were lost, since they may have had commands.
+   * A rule that has decided in the current history keeps its state.
+   */
+  public void forgetActions(long index, ActorGraph graph, long wallClockMs) {
+    forgetActions(index, graph, wallClockMs, Set.of());
+  }
+
+  /** The states of {@code keptViews} are known to be current. */
+  public void forgetActions(
+      long index, ActorGraph graph, long wallClockMs, Set<ActorAddress> keptViews) {
+    book.markAllChanged();
+    for (RuleState state : book.getRules()) {
+      if (state.historyId != graph.getHistory().getId() && !keptViews.contains(state.rule.view())) {
+        cancelRequest(index, state, graph, "a loss of history");
+        state.forgetHistory(index, wallClockMs, book.format5);
       }
     }
   }

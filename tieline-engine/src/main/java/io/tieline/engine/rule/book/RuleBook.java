@@ -472,26 +472,6 @@ public final class RuleBook {
     }
   }
 
-  /**
-   * Lets either action follow after committed entries were lost, since they may have had commands.
-   * A rule that has decided in the current history keeps its state.
-   */
-  public void forgetActions(long index, ActorGraph graph, long wallClockMs) {
-    forgetActions(index, graph, wallClockMs, Set.of());
-  }
-
-  /** The states of {@code keptViews} are known to be current. */
-  public void forgetActions(
-      long index, ActorGraph graph, long wallClockMs, Set<ActorAddress> keptViews) {
-    markAllChanged();
-    for (RuleState state : getRules()) {
-      if (state.historyId != graph.getHistory().getId() && !keptViews.contains(state.rule.view())) {
-        losses.cancelRequest(index, state, graph, "a loss of history");
-        state.forgetHistory(index, wallClockMs, format5);
-      }
-    }
-  }
-
   /** Keeps a step of the owner time by {@code shiftMs} that did not pass from ending any wait. */
   public void shiftTimers(long shiftMs) {
     if (shiftMs != 0 && format5) {
