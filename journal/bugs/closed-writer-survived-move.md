@@ -8,4 +8,7 @@ A tester found it with `views/closed_writer_survives_move.py`: of 60 unnamed wri
 
 **Test.** `CutOverTest.anUnnamedWriterThatClosesAfterItsMetersExportLeavesNoFeed`. The script passed three of three runs, and had failed its one run before the fix.
 
-**Cost.** Closing a client whose meters are moving can take its whole timeout of 2 s. A process that exits then, before the destination has activated, still leaves a lost feed.
+**Cost.** Closing a client whose meters are moving can take its whole timeout of 2 s.
+
+**A process that exits before the activation** still left a lost feed, because the destination had no feed to close yet. A partition that expects arrivals now logs the closure, and its next edit imports those sources without the feed.
+The same test covers that. A writer that cannot reach the destination within its 2 s leaves a lost feed there, as at any unreachable partition.

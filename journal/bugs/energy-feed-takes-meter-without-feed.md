@@ -10,4 +10,5 @@ A model that compared the fixes with 0.3.0 found this regression. Power came by 
 
 **A wrong guess.** The first fix did not join a source whose value is not current. An energy-only meter with a past last gasp then joined no feed after the retirement of its own, and 4 of 40 seeds of `outages` had a false outage.
 
-**Limit.** A plain HTTP meter whose newest power reading was delayed or backfilled still joins the energy's feed, until its next current reading.
+**Limit.** A plain HTTP meter whose newest power reading was delayed or backfilled still joins the energy's feed, until its next current reading. If that feed then stops, the meter is unreachable instead of dark.
+A row does not record whether its held power has a running writer, and not joining is the wrong guess above. `SparseMeterOutageTest.anEnergyReadingTakesNoMeterWhosePowerWasBackfilled` is an expected failure.

@@ -10,4 +10,5 @@ A model that compared the fixes with 0.3.0 found this regression. A 15-minute me
 
 **Cost.** As in 0.3.0, a queued last gasp of an unset clock can be a known zero after an unseen restart.
 
-**Limit.** After a smaller step back without `measured_ms`, a held meter whose last gasp precedes the highest timestamp is dark only after its silence timeout. Its readings resemble [late ones from before an unseen reset](../sparse-meters.md#how-far-a-timely-reading-is-protected).
+**Limit.** After a smaller step back without `measured_ms`, a held meter whose last gasp precedes the highest timestamp is dark only after its silence timeout. Its readings resemble [late ones from before an unseen reset](../sparse-meters.md#how-far-a-timely-reading-is-protected), whose last gasp would list a meter that has supply.
+`SparseMeterOutageTest.aLastGaspAfterASmallStepBackIsDarkAtOnce` is an expected failure.

@@ -9,5 +9,6 @@
 **Cost.** A freeze lasts one commit longer if one of its actors has a capture. After a blackout it can wait for the whole queue, of at most a million captures.
 
 **Open.** Only the owner publishes each row, so an overload that begins and ends within 50 ms before a failover is still lost. Capturing it on the successor would make that replica publish after every entry.
+`CapturedTransitionTest.anOverloadJustBeforeAFailoverIsLogged` is an expected failure.
 
 **Tests.** `MovedOutageTest.shortConditionsJustBeforeAFreezeAreLogged`. The workload `events` no longer keeps the supply of moving meters constant.

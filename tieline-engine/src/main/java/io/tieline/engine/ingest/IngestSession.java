@@ -280,9 +280,7 @@ final class IngestSession implements ConnectionListener {
     if (!feed.startsWith(FeedToken.UNNAMED_FEED)) {
       throw new MalformedDataException("retiring a named feed requires the role admin");
     }
-    if (target != null && target.hasFeed(feed)) {
-      target.closeFeed(feed);
-    } else if (target != null) {
+    if (target != null && target.closeFeed(feed)) {
       startReply(IngestMessage.FEED_CLOSED, partitionId).writeString(feed);
     }
   }

@@ -78,10 +78,10 @@ public interface IngestTarget {
   }
 
   /**
-   * Proposes to detach the sources of {@code feed}, whose writer has closed. The proposal may be
-   * lost; {@link #hasFeed} shows its outcome.
+   * Proposes to detach the sources of {@code feed}, whose writer has closed, including those that a
+   * move is bringing. The proposal may be lost. Returns whether none is needed any more.
    */
-  void closeFeed(String feed);
+  boolean closeFeed(String feed);
 
   /**
    * Returns the versions by which a client detects that this partition, or another, was rolled

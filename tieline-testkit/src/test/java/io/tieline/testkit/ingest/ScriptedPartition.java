@@ -92,8 +92,8 @@ final class ScriptedPartition {
       }
 
       @Override
-      public void closeFeed(String feed) {
-        feeds.remove(FeedKey.extractName(feed));
+      public boolean closeFeed(String feed) {
+        return !feeds.remove(FeedKey.extractName(feed));
       }
 
       @Override

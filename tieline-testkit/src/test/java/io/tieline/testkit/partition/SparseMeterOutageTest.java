@@ -8,6 +8,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.ReportIntervals;
 import io.tieline.api.ViewDefinition;
 import io.tieline.protocol.ingest.FeedKey;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +166,37 @@ class SparseMeterOutageTest {
     assertCounts(0, 0);
     cluster.runForMs(51_000);
     assertCounts(1, 0);
+  }
+
+  @Test
+  void anEnergyReadingTakesNoMeterWhosePowerWasBackfilled() {
+    cluster.save("", measureReading(100, 230_000));
+    cluster.runForMs(1_000);
+    saveBackfill(measureReading(101, 230_000));
+    cluster.save("billing", measureReading(NULL, NULL));
+    confirmForMs("billing", 500);
+    cluster.runForMs(61_000);
+
+    assertDarkAsKnownIssue();
+  }
+
+  @Test
+  void aLastGaspAfterASmallStepBackIsDarkAtOnce() {
+    cluster.save(FIRST_INSTANCE, measureReading(500, 230_000));
+    confirmForMs(FIRST_INSTANCE, 2_000);
+    cluster.save(FIRST_INSTANCE, measureWithClockError(501, 230_000, -3_600_000, false));
+    confirmForMs(FIRST_INSTANCE, 2_000);
+    cluster.save(FIRST_INSTANCE, measureWithClockError(0, 0, -3_600_000, false));
+    confirmForMs(FIRST_INSTANCE, 2_000);
+
+    assertDarkAsKnownIssue();
+  }
+
+  private void assertDarkAsKnownIssue() {
+    Map<String, ?> value = cluster.read("transformer/T").value();
+    KnownIssue.expectFailure(
+        "dark meters",
+        () -> assertThat(value.get("dark_meter_count")).as("dark meters").isEqualTo(1L));
   }
 
   @Test

@@ -7,11 +7,17 @@ import static org.assertj.core.api.Assertions.within;
 import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.timeline.Report;
 import io.tieline.protocol.event.RecordedEvent;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.events.OutageGrid;
 import io.tieline.testkit.simulation.events.QueuedGateway;
 import io.tieline.testkit.simulation.events.QueuedGateway.Values;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +123,50 @@ class CapturedTransitionTest {
     assertThat(fixture.grid.listEvents("transformer/T1", "overload_end"))
         .hasSizeGreaterThanOrEqualTo(10)
         .anyMatch(event -> (Long) event.value().getOrDefault("duration_ms", 0L) < 40);
+  }
+
+  @Test
+  void anOverloadJustBeforeAFailoverIsLogged() {
+    OutageFixture fixture = new OutageFixture();
+    fixture.valuesByMeter.remove("M10");
+    SimulatedNode owner = fixture.grid.getOwner("T1");
+    IngestRouter router = owner.getNode().getIngestRouter();
+    long sequence = 1_000;
+    for (long powerW : new long[] {0, OVERLOAD.powerW(), 0}) {
+      if (powerW != 0) {
+        // The owner scans at the multiples of 50 ms.
+        fixture.cluster.getWorld().runFor(50_000_000 - owner.getLoop().getNowNs() % 50_000_000);
+      }
+      EventBuffer events = new EventBuffer(3);
+      long[] fields = {powerW, 230_000, NULL};
+      events.addEvent("M10", 0, sequence++, fixture.grid.getNowMs(), NULL, fields, 0);
+      CompletableFuture<IngestReply> reply = new CompletableFuture<>();
+      router.submit(new IngestRequest(0, events, "", false, null, 1_000_000_000), reply::complete);
+      assertThat(fixture.cluster.waitForResult(reply).getResult(0).isSaved()).isTrue();
+    }
+    owner.kill();
+    fixture.grid.runForMs(2_000);
+    List<RecordedEvent> starts = fixture.grid.listEvents("transformer/T1", "overload_start");
+
+    KnownIssue.expectFailure("overloads", () -> assertThat(starts).as("overloads").hasSize(1));
+  }
+
+  /** A meter with supply whose gateway drops its reading of that time sends the same requests. */
+  @Test
+  void aSilenceAroundTheLossOfItsFeedIsLogged() {
+    OutageFixture fixture = new OutageFixture();
+    fixture.valuesByMeter.remove("M10");
+    fixture.grid.runForMs(4_000);
+    fixture.otherGateway.paused = true;
+    fixture.grid.runForMs(3_000);
+    fixture.otherGateway.paused = false;
+    fixture.grid.runForMs(4_000);
+    fixture.restoreSupply("M10");
+    fixture.grid.runForMs(1_000);
+    List<RecordedEvent> events = fixture.listOutageEvents("meter/M10");
+
+    assertThat(fixture.grid.listEvents("transformer/T1", "feed_lost")).hasSize(1);
+    KnownIssue.expectFailure("outages", () -> assertThat(events).as("outages").hasSize(2));
   }
 
   @Test

@@ -16,6 +16,8 @@ import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views stay fresh and keep updating while transformers move as in the storm benchmark. */
 final class CutOverTest {
@@ -83,8 +85,9 @@ final class CutOverTest {
     assertThat(grid.maxFeedAgesMs.get("transformer")).as("%s", grid).isLessThan(400);
   }
 
-  @Test
-  void anUnnamedWriterThatClosesAfterItsMetersExportLeavesNoFeed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnnamedWriterThatClosesAfterItsMetersExportLeavesNoFeed(boolean exitsBeforeActivation) {
     TopologyFixture fixture = new TopologyFixture(1, Map.of(), false);
     fixture.checksCounts = false;
     fixture.getGateway("b").stop();
@@ -106,6 +109,11 @@ final class CutOverTest {
     fixture.waitForPhase(plan, originId, Phase.SEALED);
 
     stream.close();
+    if (exitsBeforeActivation) {
+      fixture.cluster.listNodes("a").forEach(node -> node.getDisk().stallSyncs(3_000 * MS));
+      fixture.world.runFor(2_000 * MS);
+      client.kill();
+    }
     fixture.cluster.waitForResult(change);
     fixture.world.runFor(3_000 * MS);
 

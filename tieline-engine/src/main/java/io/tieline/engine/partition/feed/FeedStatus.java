@@ -44,7 +44,10 @@ public enum FeedStatus {
    * Concerns no feed. The record has the disk format by whose rules the later entries change the
    * sources, instead of a time.
    */
-  SOURCE_RULES;
+  SOURCE_RULES,
+
+  /** Like {@link #CLOSED}, and also for the sources that the next edit imports. */
+  CLOSED_BEFORE_IMPORT;
 
   public static final FeedStatus[] VALUES = values();
 }

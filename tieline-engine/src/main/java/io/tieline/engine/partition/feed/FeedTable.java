@@ -7,6 +7,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -124,6 +125,9 @@ public final class FeedTable {
   private final Map<String, Feed> feedsByKey = new HashMap<>();
   private final Map<String, Set<Feed>> feedsByOrphanName = new HashMap<>();
   private long lastJoinNumber;
+
+  /** The writers that have closed while the states of their sources may be on their way here. */
+  public final Set<String> closedKeys = new LinkedHashSet<>();
 
   /** Counts the changes of status on this replica. It is not part of the replicated state. */
   public long statusChangeCount;
@@ -325,6 +329,7 @@ public final class FeedTable {
         output.writeVarLong(feed.releaseVersion).writeVarLong(feed.joinNumber);
       }
     }
+    output.writeList(closedKeys, WireWriter::writeString);
   }
 
   /** Fills an empty table. */
@@ -336,6 +341,9 @@ public final class FeedTable {
       feed.setStatus(input.readBoolean(), input.readVarLong());
       feed.releaseVersion = formatVersion > 1 ? input.readVarLong() : 0;
       feed.joinNumber = formatVersion > 1 ? input.readVarLong() : 0;
+    }
+    if (formatVersion >= 5) {
+      closedKeys.addAll(input.readList(WireReader::readString));
     }
   }
 }

@@ -30,6 +30,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -387,10 +388,17 @@ public final class PartitionOwner implements IngestTarget {
   }
 
   @Override
-  public void closeFeed(String feed) {
-    if (graph.getFeeds().hasSources(feed)) {
-      feedRemovals.removeFeeds(List.of(feed), FeedStatus.CLOSED, committed -> {});
+  public boolean closeFeed(String feed) {
+    Set<String> closedKeys = graph.getFeeds().closedKeys;
+    boolean mayArrive =
+        change.hasPendingArrivals()
+            && !closedKeys.contains(feed)
+            && closedKeys.size() < FeedTable.MAX_FEED_COUNT;
+    if (mayArrive || graph.getFeeds().hasSources(feed)) {
+      FeedStatus status = mayArrive ? FeedStatus.CLOSED_BEFORE_IMPORT : FeedStatus.CLOSED;
+      feedRemovals.removeFeeds(List.of(feed), status, committed -> {});
     }
+    return !mayArrive && !hasFeed(feed);
   }
 
   /**

@@ -209,6 +209,11 @@ public final class ChangeState {
     return destinationIds.getOrDefault(actor, Move.REMOVED);
   }
 
+  /** Returns whether the prepared edit imports actors, and has yet to be activated. */
+  public boolean hasPendingArrivals() {
+    return edit != null && status.phase().isBefore(Phase.ACTIVATED) && !edit.arrivals().isEmpty();
+  }
+
   /** Returns the departures of the prepared edit, until its activation. */
   public List<Move> listPendingDepartures() {
     return edit == null || !status.phase().isBefore(Phase.ACTIVATED)

@@ -149,6 +149,13 @@ public final class ActorState {
     silent = true;
   }
 
+  /** Has the effect of {@code FeedStatus.CLOSED} on the source. */
+  void closeFeed() {
+    feedName = "";
+    silent |= feedLost;
+    feedLost = false;
+  }
+
   /** Gives this state to a new source, which stays frozen. */
   void importSource(ActorGraph graph, int handle) {
     SourceTable sources = graph.getSources();

@@ -197,6 +197,10 @@ final class SourceStatuses {
       FeedStatus status = input.readEnum(FeedStatus.VALUES);
       long argument = input.readVarLong();
       String adopterKey = status == FeedStatus.ADOPTED ? input.readString() : "";
+      if (status == FeedStatus.CLOSED_BEFORE_IMPORT) {
+        graph.getFeeds().closedKeys.add(key);
+        status = FeedStatus.CLOSED;
+      }
       Feed feed = graph.getFeeds().findFeed(key);
       if (feed != null
           && feed.isLost()

@@ -5,6 +5,7 @@ import io.tieline.engine.migration.LegacySources;
 import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.feed.FeedNames;
+import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -115,6 +116,11 @@ public final class StagedImports {
         .removeIf(address -> graph.findHandle(address) >= 0 && !replacedActors.contains(address));
     states.values().forEach(ActorState::markOutdated);
     states.putAll(imports);
+    Set<String> closedKeys = graph.getFeeds().closedKeys;
+    states.values().stream()
+        .filter(state -> closedKeys.contains(FeedTable.extractWriterKey(state.feedName)))
+        .forEach(ActorState::closeFeed);
+    closedKeys.clear();
     retainedStates.clear();
     discardImports();
     return states;
