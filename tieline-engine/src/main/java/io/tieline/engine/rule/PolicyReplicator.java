@@ -107,11 +107,12 @@ final class PolicyReplicator {
     if (wildcard.below() != null
         && context.owner().getGraph().getViews().findOwnedView(wildcard.below()) >= 0
         && runningListings.add(key)) {
+      List<ViewSet> otherSets = book.policy.listOtherViewSets(wildcard);
       ViewLister.listViews(getPartitions(), context.replica().getGroupId(), wildcard, 0)
           .thenAccept(result -> {
             runningListings.remove(key);
             if (!closed) {
-              applyListing(wildcard, result);
+              applyListing(wildcard, result, otherSets);
             }
           });
     }
@@ -120,29 +121,37 @@ final class PolicyReplicator {
   /**
    * A listing can miss a view that moves meanwhile, so a view leaves the set only if two complete
    * listings in a row lack it.
+   *
+   * @param otherSets {@link RulePolicy#listOtherViewSets} at the start of the listing
    */
-  private void applyListing(Rule wildcard, ViewLister.Result result) {
+  private void applyListing(Rule wildcard, ViewLister.Result result, List<ViewSet> otherSets) {
     String key = RulePolicy.formatViewSetKey(wildcard);
     ViewSet present = book.policy.getViewSet(wildcard);
     ViewSet previous =
         result.complete() ? lastListings.put(key, result.views()) : lastListings.remove(key);
     ViewSet retained = previous != null && result.complete() ? previous : present;
-    ViewSet next =
-        new ViewSet(
-            present.revision + 1,
-            LongStream.concat(result.views().streamHashes(), retained.streamHashes()));
-    if (!next.hasSameViews(present)) {
-      RulePolicy policy = book.policy.withViewSet(wildcard, next);
-      if (policy.isWithinSizeLimit()) {
-        context.replica().propose(RuleEntries.encodePolicy(policy));
-      } else {
-        context
-            .loop()
-            .getLog()
-            .logWarning(
-                "rule %s does not cover the new views below %s: the wildcard rules exceed 1 MiB"
-                    .formatted(wildcard.name(), wildcard.below()));
-      }
+    RulePolicy policy =
+        book.policy.withViews(
+            wildcard,
+            LongStream.concat(result.views().streamHashes(), retained.streamHashes()),
+            result.complete()
+                ? result
+                    .views()
+                    .streamHashes()
+                    .filter(hash -> otherSets.stream().anyMatch(set -> set.containsHash(hash)))
+                : book.policy.getSharedViews(wildcard).streamHashes());
+    if (policy == book.policy) {
+      return;
+    }
+    if (policy.isWithinSizeLimit()) {
+      context.replica().propose(RuleEntries.encodePolicy(policy));
+    } else {
+      context
+          .loop()
+          .getLog()
+          .logWarning(
+              "rule %s does not cover the new views below %s: the wildcard rules exceed 1 MiB"
+                  .formatted(wildcard.name(), wildcard.below()));
     }
   }
 }

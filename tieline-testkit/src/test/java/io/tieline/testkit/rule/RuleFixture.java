@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,8 @@ final class RuleFixture {
   @Nullable ActorAddress below;
   long clockTickMs = 1;
   int removedMeter = -1;
+  UnaryOperator<Graph> graphEditor = UnaryOperator.identity();
+  String webhookUrl = "http://receiver";
   String webhookFailure = "";
   Delivery failedDelivery = Delivery.REJECTED;
   long answerDelayMs = 5;
@@ -221,7 +224,7 @@ final class RuleFixture {
               index == criticalIndex,
               reportIntervalsS));
     }
-    return GridGraph.build(new Topology(transformers));
+    return graphEditor.apply(GridGraph.build(new Topology(transformers)));
   }
 
   /** {@code powerW} is that of each meter. {@code feed} is empty for none. */
@@ -284,7 +287,7 @@ final class RuleFixture {
         restoreThreshold,
         holdMs,
         armed,
-        "http://receiver",
+        webhookUrl,
         expiryMs,
         maxHeldPercent,
         maxClockLagMs,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
 import io.tieline.engine.rule.OperatorRequest;
 import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.engine.rule.RuleAdministration.RuleList;
@@ -19,8 +21,10 @@ import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One rule for many views. Each transformer has ten meters and a rating of 1 kVA. */
@@ -141,6 +145,88 @@ class WildcardRuleTest {
     assertThat(runAtPower(10)).containsOnlyOnce("RESTORE T3");
     assertThat(fixture.listStates()).hasSize(4);
     assertThat(fixture.listRules().removedRules()).isEmpty();
+  }
+
+  /** Applies the rules a and b below their sites' substations. T3 is below b. */
+  private void applyRulesWithDifferentThresholds(String webhookOfB) {
+    fixture.sites[2] = "b";
+    changeTopology();
+    fixture.name = "a";
+    fixture.below = ActorAddress.parse("substation/S-a");
+    Rule first = fixture.createRule(WILDCARD, "load_percent", 120, 80, 500);
+    fixture.name = "b";
+    fixture.below = ActorAddress.parse("substation/S-b");
+    fixture.webhookUrl = webhookOfB;
+    fixture.applyRules(first, fixture.createRule(WILDCARD, "load_percent", 130, 70, 700));
+    fixture.runFor(3_000);
+  }
+
+  private List<String> listCommandsOfT3() {
+    return fixture.commands.stream()
+        .filter(command -> command.evidence().view().id().equals("T3"))
+        .map(command -> command.action() + " " + command.rule())
+        .toList();
+  }
+
+  @Test
+  void aRuleWithOtherThresholdsContinuesTheShedOfAMovedView() {
+    applyRulesWithDifferentThresholds(fixture.webhookUrl);
+
+    fixture.sites[3] = "a";
+    changeTopology();
+    gateway.powerW = 200;
+    fixture.runFor(12_000);
+    gateway.powerW = 10;
+    fixture.runFor(3_000);
+
+    assertThat(listCommandsOfT3()).containsExactly("SHED b", "RESTORE a");
+    assertThat(fixture.listRules().removedRules()).isEmpty();
+  }
+
+  @Test
+  void rulesWithDifferentWebhooksNeverCoverAMovedViewTogether() {
+    applyRulesWithDifferentThresholds("http://other-receiver");
+
+    fixture.sites[3] = "a";
+    changeTopology();
+    for (int pollIndex = 0; pollIndex < 40; pollIndex++) {
+      assertThat(fixture.listStates()).hasSize(4);
+      fixture.runFor(200);
+    }
+
+    runAtPower(200);
+    assertThat(listCommandsOfT3()).containsExactly("SHED a");
+  }
+
+  @Test
+  void bothRulesCoverAViewThatGetsASecondAncestorOfOneType() {
+    applyRulesWithDifferentThresholds("http://other-receiver");
+
+    fixture.graphEditor =
+        graph ->
+            new Graph(
+                graph.views().stream()
+                    .sorted(Comparator.comparing(view -> view.sourceIds().isEmpty()))
+                    .map(view ->
+                        view.address().id().equals("S-a") ? addInput(view, "transformer/T3") : view)
+                    .toList());
+    changeTopology();
+    fixture.runFor(10_000);
+
+    runAtPower(200);
+    assertThat(listCommandsOfT3()).containsExactly("SHED a", "SHED b");
+  }
+
+  private static ViewDefinition addInput(ViewDefinition view, String address) {
+    return new ViewDefinition(
+        view.address(),
+        view.site(),
+        view.placementPath(),
+        view.parameters(),
+        view.sourceType(),
+        view.sourceIds(),
+        Stream.concat(view.inputs().stream(), Stream.of(ActorAddress.parse(address))).toList(),
+        view.attributes());
   }
 
   @Test

@@ -240,7 +240,7 @@ public final class RuleEditor {
       }
       PercentField percent = Condition.findPercentField(type, wildcard.field());
       ViewSet viewSet = book.policy.getViewSet(wildcard);
-      List<Rule> siblings = book.format5 ? listSiblings(wildcard) : List.of();
+      List<Rule> siblings = book.format5 ? book.policy.listSiblings(wildcard) : List.of();
       for (int view = 0; view < views.getCount(); view++) {
         ViewNode node = views.getNode(view);
         int viewIndex = view;
@@ -269,28 +269,17 @@ public final class RuleEditor {
     return rules;
   }
 
-  /** Returns the wildcards that do the same as {@code wildcard} below other views of one type. */
-  private List<Rule> listSiblings(Rule wildcard) {
-    ActorAddress below = wildcard.below();
-    return book.policy.wildcards.stream()
-        .filter(other ->
-            below != null
-                && other.below() != null
-                && other.below().type().equals(below.type())
-                && !other.below().equals(below)
-                && other.armed() == wildcard.armed()
-                && isRenaming(wildcard, other))
-        .toList();
-  }
-
   /**
    * A moved view enters one {@link Rule#below} seconds before it leaves the other. Its former rule
-   * keeps it until then, so that only one decides and the next one continues its shed.
+   * keeps it until then, so that only one decides and the next one can continue its shed.
    */
   private boolean isCoveredBy(List<Rule> siblings, ActorAddress view) {
     for (Rule sibling : siblings) {
       RuleState state = book.rules.get(new RuleKey(sibling.name(), view));
-      if (state != null && !state.removed && book.policy.getViewSet(sibling).containsView(view)) {
+      if (state != null
+          && !state.removed
+          && book.policy.getViewSet(sibling).containsView(view)
+          && !book.policy.getSharedViews(sibling).containsView(view)) {
         return true;
       }
     }
@@ -558,14 +547,18 @@ public final class RuleEditor {
     return state != null && state.isUnrestored();
   }
 
-  /** Returns whether both rules send commands for the same conditions to the same receiver. */
-  private static boolean isRenaming(Rule rule, Rule other) {
+  /**
+   * Returns whether both rules send commands to the same receiver, either for the same conditions
+   * or as {@linkplain RulePolicy#areCounterparts counterparts}.
+   */
+  private boolean isRenaming(Rule rule, Rule other) {
     return rule.view().equals(other.view())
         && rule.field().equals(other.field())
-        && rule.threshold() == other.threshold()
-        && rule.restoreThreshold() == other.restoreThreshold()
-        && rule.holdMs() == other.holdMs()
-        && rule.webhookUrl().equals(other.webhookUrl());
+        && rule.webhookUrl().equals(other.webhookUrl())
+        && ((rule.threshold() == other.threshold()
+                && rule.restoreThreshold() == other.restoreThreshold()
+                && rule.holdMs() == other.holdMs())
+            || (book.format5 && book.policy.areCounterparts(rule, other)));
   }
 
   /** Ends the retries of {@code command}, which the receiver may or may not have executed. */

@@ -43,7 +43,7 @@ public final class RulePolicy {
 
   public final List<Rule> wildcards;
 
-  /** By {@link #formatViewSetKey}. */
+  /** By {@link #formatViewSetKey} and {@link #formatSharedViewsKey}. */
   private final TreeMap<String, ViewSet> viewSets;
 
   private final TreeMap<Long, Inhibit> inhibits = new TreeMap<>();
@@ -60,7 +60,12 @@ public final class RulePolicy {
     this.clusterId = clusterId;
     this.wildcards = wildcards;
     this.viewSets = new TreeMap<>(viewSets);
-    this.viewSets.keySet().retainAll(wildcards.stream().map(RulePolicy::formatViewSetKey).toList());
+    this.viewSets
+        .keySet()
+        .retainAll(
+            wildcards.stream()
+                .flatMap(rule -> Stream.of(formatViewSetKey(rule), formatSharedViewsKey(rule)))
+                .toList());
     allInhibits.forEach(inhibit -> inhibits.merge(inhibit.id(), inhibit, Inhibit::selectNewer));
     inhibits.values().stream()
         .filter(Inhibit::released)
@@ -85,6 +90,10 @@ public final class RulePolicy {
   /** Rules with the same view type and {@link Rule#below} share a {@link ViewSet}. */
   public static String formatViewSetKey(Rule wildcard) {
     return wildcard.view().type() + " " + wildcard.below();
+  }
+
+  private static String formatSharedViewsKey(Rule wildcard) {
+    return " " + formatViewSetKey(wildcard);
   }
 
   /**
@@ -132,13 +141,84 @@ public final class RulePolicy {
   }
 
   public ViewSet getViewSet(Rule wildcard) {
-    return viewSets.getOrDefault(formatViewSetKey(wildcard), new ViewSet(0, LongStream.empty()));
+    return viewSets.getOrDefault(formatViewSetKey(wildcard), ViewSet.EMPTY);
   }
 
-  public RulePolicy withViewSet(Rule wildcard, ViewSet views) {
-    return mergeWith(
-        new RulePolicy(
-            revision, clusterId, wildcards, Map.of(formatViewSetKey(wildcard), views), List.of()));
+  /**
+   * Returns the views that a listing has found below {@code wildcard} although another set of its
+   * {@link #listOtherViewSets} had them before. So they are not moving to that set: they come from
+   * it, or have both ancestors.
+   */
+  public ViewSet getSharedViews(Rule wildcard) {
+    return viewSets.getOrDefault(formatSharedViewsKey(wildcard), ViewSet.EMPTY);
+  }
+
+  /** Returns this policy if {@code wildcard} has those views already. */
+  public RulePolicy withViews(Rule wildcard, LongStream views, LongStream sharedViews) {
+    Map<String, ViewSet> changedSets = new HashMap<>();
+    Map.of(formatViewSetKey(wildcard), views, formatSharedViewsKey(wildcard), sharedViews)
+        .forEach((key, hashes) -> {
+          ViewSet present = viewSets.getOrDefault(key, ViewSet.EMPTY);
+          ViewSet next = new ViewSet(present.revision + 1, hashes);
+          if (!next.hasSameViews(present)) {
+            changedSets.put(key, next);
+          }
+        });
+    return changedSets.isEmpty()
+        ? this
+        : mergeWith(new RulePolicy(revision, clusterId, wildcards, changedSets, List.of()));
+  }
+
+  /** Returns the sets of the same view type below the other views of the type of {@code below}. */
+  public List<ViewSet> listOtherViewSets(Rule wildcard) {
+    return wildcards.stream()
+        .filter(other -> hasOtherAncestor(wildcard, other))
+        .map(this::getViewSet)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the wildcards with the mode of {@code wildcard} from which a view can move to it. */
+  List<Rule> listSiblings(Rule wildcard) {
+    return wildcards.stream()
+        .filter(other -> hasOtherAncestor(wildcard, other) && other.armed() == wildcard.armed())
+        .toList();
+  }
+
+  private static boolean hasOtherAncestor(Rule rule, Rule other) {
+    ActorAddress below = rule.below();
+    return below != null
+        && other.below() != null
+        && other.view().type().equals(rule.view().type())
+        && other.below().type().equals(below.type())
+        && !other.below().equals(below);
+  }
+
+  /**
+   * Returns whether the rules come from sibling wildcards, each of which is the only one below its
+   * ancestor with their common purpose. Their thresholds and holds may differ.
+   */
+  boolean areCounterparts(Rule rule, Rule other) {
+    return hasOtherAncestor(rule, other)
+        && hasSamePurpose(rule, other)
+        && isOnlyWildcardWithPurpose(rule)
+        && isOnlyWildcardWithPurpose(other);
+  }
+
+  private boolean isOnlyWildcardWithPurpose(Rule rule) {
+    return wildcards.stream()
+        .filter(other ->
+            formatViewSetKey(other).equals(formatViewSetKey(rule)) && hasSamePurpose(rule, other))
+        .map(Rule::name)
+        .toList()
+        .equals(List.of(rule.name()));
+  }
+
+  private static boolean hasSamePurpose(Rule rule, Rule other) {
+    return rule.armed() == other.armed()
+        && rule.field().equals(other.field())
+        && rule.shedsAbove() == other.shedsAbove()
+        && rule.webhookUrl().equals(other.webhookUrl());
   }
 
   /** Returns those that are not released. */

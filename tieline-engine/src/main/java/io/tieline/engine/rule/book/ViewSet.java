@@ -9,6 +9,8 @@ import java.util.stream.LongStream;
 
 /** The views below the {@link Rule#below} of a wildcard rule, by the hashes of their ids. */
 public final class ViewSet {
+  static final ViewSet EMPTY = new ViewSet(0, LongStream.empty());
+
   /** Of two sets for one rule, the one with the higher revision is in force. */
   public final long revision;
 
@@ -26,7 +28,11 @@ public final class ViewSet {
   }
 
   boolean containsView(ActorAddress view) {
-    return Arrays.binarySearch(hashes, hashView(view)) >= 0;
+    return containsHash(hashView(view));
+  }
+
+  public boolean containsHash(long hash) {
+    return Arrays.binarySearch(hashes, hash) >= 0;
   }
 
   public LongStream streamHashes() {
