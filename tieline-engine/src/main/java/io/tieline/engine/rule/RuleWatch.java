@@ -97,8 +97,11 @@ final class RuleWatch {
   private boolean blockRecorded;
   private long nextBlockRecordMs;
 
-  /** An owner time that is not before the end of the last command's delivery. */
-  private long deliveryEndMs;
+  /**
+   * The owner time from which {@link Rule#shedEffectMs} counts. It is not before the end of the last
+   * command's delivery, nor before the last scan that {@link ScanResult#lacksShedEffect}.
+   */
+  private long effectStartMs;
 
   /** Whether the last evaluation found a command that was being delivered. */
   private boolean wasDelivering = true;
@@ -138,7 +141,7 @@ final class RuleWatch {
                 .toList()
             : List.of();
     phaseStartMs = context.owner().getTimeMs();
-    deliveryEndMs = continued == null ? phaseStartMs : continued.deliveryEndMs;
+    effectStartMs = continued == null ? phaseStartMs : continued.effectStartMs;
     long delayMs = rule.restoration().computeDelayMs(rule.view());
     holdSpread = continued == null ? new RestoreSpread(delayMs) : continued.holdSpread;
     timerSpread = continued == null ? new RestoreSpread(delayMs) : continued.timerSpread;
@@ -374,7 +377,7 @@ final class RuleWatch {
     observeRow();
     long nowMs = context.owner().getTimeMs();
     // The delivery can end at any time between two evaluations.
-    deliveryEndMs = wasDelivering ? nowMs : deliveryEndMs;
+    effectStartMs = wasDelivering ? nowMs : effectStartMs;
     wasDelivering = state.pendingSequence != 0;
     tracker.recordProof(nowMs);
     updatePhase(nowMs);
@@ -478,7 +481,7 @@ final class RuleWatch {
   private ScanRequest createRequest(Scope scope, Action scannedAction) {
     ShedBaseline baseline = scannedAction == Action.RESTORE ? state.getCompleteBaseline() : null;
     long nowMs = context.owner().getTimeMs();
-    long effectAgeMs = nowMs - deliveryEndMs - rule.shedEffectMs();
+    long effectAgeMs = nowMs - effectStartMs - rule.shedEffectMs();
     // Most sources have reported after one silence timeout, so one entry settles them all.
     boolean settles =
         baseline != null
@@ -512,6 +515,10 @@ final class RuleWatch {
 
   /** Logs the reductions of the sources that have reported since the end of the shed's effect. */
   private void settleBaseline(ScanResult scan) {
+    if (scan.lacksShedEffect(shedCondition)) {
+      effectStartMs = scan.endMs();
+      return;
+    }
     ShedBaseline baseline = scan.request().baseline();
     if (baseline == null
         || scan.request().effectAgeMs() == ScanRequest.NO_SETTLEMENT

@@ -10,6 +10,7 @@ import io.tieline.engine.rule.book.Decision.Cause;
 import io.tieline.engine.rule.book.Decision.Justification;
 import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.stream.Collectors;
@@ -123,6 +124,45 @@ final class OwnRestoreTest {
     assertThat(fixture.waitForCommand()).isLessThan(3_000);
     assertThat(fixture.commands.getLast().justification())
         .isEqualTo(Justification.createForCondition(800, 760));
+  }
+
+  /**
+   * The receiver takes 500 W of 1,200 W in two steps, long after {@code shed_effect_ms}. {@code
+   * sign} -1 mirrors the rule.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, none", "-1, failover"})
+  void aLateEffectDoesNotJustifyTheRestore(int sign, String fault) {
+    fixture.shedEffectMs = 3_000;
+    Gateway others = fixture.startGateway(0, 30, sign * 20, "");
+    Gateway switched = fixture.startGateway(30, 40, sign * 60, "");
+    fixture.applyRule(REGION, "power_w", sign * 1_000L, sign * 800L, 1_000);
+    fixture.waitForCommand();
+    injectFault(fault);
+    fixture.runFor(12_000);
+    switched.powerW = sign * 35;
+    fixture.runFor(2_000);
+    switched.powerW = sign * 10;
+    fixture.runFor(11_000);
+    assertAwaitingRestore(true);
+
+    others.powerW = sign * 5;
+    fixture.waitForCommand();
+    assertThat(fixture.commands.getLast().justification())
+        .isEqualTo(Justification.createForCondition(sign * 800L, sign * 750L));
+  }
+
+  /** The readings equal those of a fall in the demand, which must restore. */
+  @Test
+  void aLateSecondStageDoesNotJustifyTheRestore() {
+    fixture.shedEffectMs = 1_000;
+    Gateway gateway = shedRegion();
+    gateway.powerW = 190;
+    fixture.runFor(10_000);
+    gateway.powerW = 5;
+    fixture.runFor(3_000);
+    KnownIssue.expectFailure(
+        "RESTORE", () -> assertThat(fixture.listActions()).containsOnly(Action.SHED));
   }
 
   @ParameterizedTest

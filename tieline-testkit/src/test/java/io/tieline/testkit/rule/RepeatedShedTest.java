@@ -98,7 +98,7 @@ final class RepeatedShedTest {
     setPower(200, 3_500);
     fixture.webhookFailure = "";
     fixture.answerDelayMs = 5;
-    fixture.runFor(20_000);
+    setPower(170, 20_000);
     setPower(10, 3_000);
     assertThat(countOwnRestores()).isEqualTo(confirmed ? 1 : 0);
     String restoreId = fixture.commands.get(1).id();

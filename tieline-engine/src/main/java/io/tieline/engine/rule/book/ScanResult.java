@@ -117,6 +117,21 @@ public record ScanResult(
                 && reply.shedLoad().unreportedCount == 0));
   }
 
+  /**
+   * Returns whether this scan of the restore condition shows that the shed has yet to lower a sum:
+   * that still meets {@code shedCondition}, and has fallen by less than the distance between the
+   * thresholds. A late receiver and a later fall of the demand then give the same readings.
+   */
+  public boolean lacksShedEffect(Condition shedCondition) {
+    ShedBaseline baseline = request.baseline();
+    return baseline != null
+        && !baseline.isMeasured()
+        && isAdditive()
+        && shedCondition.isMetBy(value)
+        && baseline.estimateTotalWeight() - shedCondition.computeSignedWeight(value)
+            < Math.abs((double) shedCondition.threshold() - request.condition().threshold());
+  }
+
   private boolean isAdditive() {
     return request.condition().kind() == Condition.Kind.HELD_SUMS;
   }

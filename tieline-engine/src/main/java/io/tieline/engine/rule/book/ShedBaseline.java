@@ -201,6 +201,15 @@ public final class ShedBaseline {
     return Math.max(1, (double) samplingWeight / Math.max(1, Math.abs(weights[index])));
   }
 
+  /** Returns the sum of all sources' weights, which is exact unless they are sampled. */
+  double estimateTotalWeight() {
+    double totalWeight = 0;
+    for (int index = 0; index < weights.length; index++) {
+      totalWeight += weights[index] * computeScale(index);
+    }
+    return totalWeight;
+  }
+
   public boolean isEmpty() {
     return hashes.length == 0;
   }
