@@ -30,12 +30,18 @@ final class PolicyReplicator {
   private static final long OFFER_PERIOD_NS = 500_000_000;
   private static final long LISTING_PERIOD_NS = 2_000_000_000;
 
+  /** A moved view is in two sets for fewer listings than this. */
+  private static final int MIN_SHARED_LISTING_COUNT = 8;
+
   private final RuleContext context;
   private final RuleBook book;
   private final Timer timer;
 
   /** The last complete listing, by {@link RulePolicy#formatViewSetKey}. */
   private final Map<String, ViewSet> lastListings = new HashMap<>();
+
+  /** By that key and a view's hash: the consecutive listings at which another set had it too. */
+  private final Map<String, Map<Long, Integer>> sharedListingCounts = new HashMap<>();
 
   private final Set<String> runningListings = new HashSet<>();
   private final Set<Integer> runningOffers = new HashSet<>();
@@ -107,12 +113,11 @@ final class PolicyReplicator {
     if (wildcard.below() != null
         && context.owner().getGraph().getViews().findOwnedView(wildcard.below()) >= 0
         && runningListings.add(key)) {
-      List<ViewSet> otherSets = book.policy.listOtherViewSets(wildcard);
       ViewLister.listViews(getPartitions(), context.replica().getGroupId(), wildcard, 0)
           .thenAccept(result -> {
             runningListings.remove(key);
             if (!closed) {
-              applyListing(wildcard, result, otherSets);
+              applyListing(wildcard, result);
             }
           });
     }
@@ -121,10 +126,8 @@ final class PolicyReplicator {
   /**
    * A listing can miss a view that moves meanwhile, so a view leaves the set only if two complete
    * listings in a row lack it.
-   *
-   * @param otherSets {@link RulePolicy#listOtherViewSets} at the start of the listing
    */
-  private void applyListing(Rule wildcard, ViewLister.Result result, List<ViewSet> otherSets) {
+  private void applyListing(Rule wildcard, ViewLister.Result result) {
     String key = RulePolicy.formatViewSetKey(wildcard);
     ViewSet present = book.policy.getViewSet(wildcard);
     ViewSet previous =
@@ -135,10 +138,7 @@ final class PolicyReplicator {
             wildcard,
             LongStream.concat(result.views().streamHashes(), retained.streamHashes()),
             result.complete()
-                ? result
-                    .views()
-                    .streamHashes()
-                    .filter(hash -> otherSets.stream().anyMatch(set -> set.containsHash(hash)))
+                ? findSharedViews(wildcard, result.views())
                 : book.policy.getSharedViews(wildcard).streamHashes());
     if (policy == book.policy) {
       return;
@@ -153,5 +153,23 @@ final class PolicyReplicator {
               "rule %s does not cover the new views below %s: the wildcard rules exceed 1 MiB"
                   .formatted(wildcard.name(), wildcard.below()));
     }
+  }
+
+  /** Returns {@link RulePolicy#getSharedViews} after a complete listing of {@code listedViews}. */
+  private LongStream findSharedViews(Rule wildcard, ViewSet listedViews) {
+    String key = RulePolicy.formatViewSetKey(wildcard);
+    List<ViewSet> otherSets = book.policy.listOtherViewSets(wildcard);
+    Map<Long, Integer> formerCounts = sharedListingCounts.getOrDefault(key, Map.of());
+    Map<Long, Integer> counts = new HashMap<>();
+    listedViews
+        .streamHashes()
+        .filter(hash -> otherSets.stream().anyMatch(set -> set.containsHash(hash)))
+        .forEach(hash -> counts.put(hash, formerCounts.getOrDefault(hash, 0) + 1));
+    sharedListingCounts.put(key, counts);
+    ViewSet sharedViews = book.policy.getSharedViews(wildcard);
+    return counts.entrySet().stream()
+        .filter(entry ->
+            entry.getValue() >= MIN_SHARED_LISTING_COUNT || sharedViews.containsHash(entry.getKey()))
+        .mapToLong(Map.Entry::getKey);
   }
 }

@@ -63,6 +63,10 @@ final class RuleFixture {
 
   boolean armed = true;
   int transformerCount = 4;
+
+  /** By transformer; null gives each site one substation. */
+  String @Nullable [] substationIds;
+
   int criticalIndex = -1;
   Map<String, Integer> reportIntervalsS = Map.of();
   int addedMeterCount;
@@ -216,7 +220,7 @@ final class RuleFixture {
       transformers.add(
           new Transformer(
               "T" + index,
-              "S-" + sites[index],
+              substationIds == null ? "S-" + sites[index] : substationIds[index],
               "R1",
               sites[index],
               ratingVa,

@@ -198,6 +198,34 @@ class WildcardRuleTest {
     assertThat(listCommandsOfT3()).containsExactly("SHED a");
   }
 
+  /** T0 to T2 stay below a substation each, and T3 moves among them. */
+  @Test
+  void aViewThatMovesRepeatedlyIsShedOnceAndRestored() {
+    fixture.sites[3] = "a";
+    fixture.substationIds = new String[] {"S0", "S1", "S2", "S0"};
+    changeTopology();
+    List<Rule> rules = new ArrayList<>();
+    for (String substationId : List.of("S0", "S1", "S2")) {
+      fixture.name = substationId;
+      fixture.below = new ActorAddress("substation", substationId);
+      rules.add(fixture.createRule(WILDCARD, "load_percent", 120, 80, 500));
+    }
+    fixture.applyRules(rules.toArray(Rule[]::new));
+    assertThat(runAtPower(200)).hasSize(4);
+
+    for (String substationId : List.of("S2", "S1", "S0", "S2", "S1")) {
+      fixture.substationIds[3] = substationId;
+      changeTopology();
+      fixture.runFor(3_000);
+    }
+    fixture.runFor(6_000);
+    gateway.powerW = 10;
+    fixture.runFor(3_000);
+
+    assertThat(listCommandsOfT3()).containsExactly("SHED S0", "RESTORE S1");
+    assertThat(fixture.listRules().removedRules()).isEmpty();
+  }
+
   @Test
   void bothRulesCoverAViewThatGetsASecondAncestorOfOneType() {
     applyRulesWithDifferentThresholds("http://other-receiver");
@@ -211,7 +239,7 @@ class WildcardRuleTest {
                         view.address().id().equals("S-a") ? addInput(view, "transformer/T3") : view)
                     .toList());
     changeTopology();
-    fixture.runFor(10_000);
+    fixture.runFor(20_000);
 
     runAtPower(200);
     assertThat(listCommandsOfT3()).containsExactly("SHED a", "SHED b");

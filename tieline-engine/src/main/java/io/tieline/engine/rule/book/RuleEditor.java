@@ -230,6 +230,7 @@ public final class RuleEditor {
    */
   private List<Rule> expandWildcards(@Nullable Set<RuleState> unchangedStates) {
     List<Rule> rules = new ArrayList<>();
+    Set<RuleKey> addedKeys = new HashSet<>();
     ViewTable views = graph.getViews();
     for (Rule wildcard : book.policy.wildcards) {
       int typeIndex = graph.getSettings().findTypeIndex(wildcard.view().type());
@@ -249,8 +250,11 @@ public final class RuleEditor {
             && !type.isCritical(parameter -> views.getParameter(viewIndex, parameter))
             && (wildcard.below() == null || viewSet.containsView(node.address()))) {
           RuleState state = book.rules.get(new RuleKey(wildcard.name(), node.address()));
-          if ((state == null || state.removed) && isCoveredBy(siblings, node.address())) {
-            continue;
+          if (!siblings.isEmpty() && (state == null || state.removed)) {
+            if (isCoveredBySibling(wildcard, siblings, node.address(), addedKeys)) {
+              continue;
+            }
+            addedKeys.add(new RuleKey(wildcard.name(), node.address()));
           }
           if (unchangedStates != null
               && state != null
@@ -270,16 +274,22 @@ public final class RuleEditor {
   }
 
   /**
-   * A moved view enters one {@link Rule#below} seconds before it leaves the other. Its former rule
-   * keeps it until then, so that only one decides and the next one can continue its shed.
+   * A moved view enters one {@link Rule#below} seconds before it leaves another, and after several
+   * moves it is in several. The rules of one keep it until it leaves that, so that only they decide
+   * and the next ones can continue their sheds.
+   *
+   * @param addedKeys the states that this edit adds
    */
-  private boolean isCoveredBy(List<Rule> siblings, ActorAddress view) {
+  private boolean isCoveredBySibling(
+      Rule wildcard, List<Rule> siblings, ActorAddress view, Set<RuleKey> addedKeys) {
+    RulePolicy policy = book.policy;
     for (Rule sibling : siblings) {
-      RuleState state = book.rules.get(new RuleKey(sibling.name(), view));
-      if (state != null
-          && !state.removed
-          && book.policy.getViewSet(sibling).containsView(view)
-          && !book.policy.getSharedViews(sibling).containsView(view)) {
+      RuleKey key = new RuleKey(sibling.name(), view);
+      RuleState state = book.rules.get(key);
+      if (((state != null && !state.removed) || addedKeys.contains(key))
+          && policy.getViewSet(sibling).containsView(view)
+          && !(policy.getSharedViews(sibling).containsView(view)
+              && policy.getSharedViews(wildcard).containsView(view))) {
         return true;
       }
     }

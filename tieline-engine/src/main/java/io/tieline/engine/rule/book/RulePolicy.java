@@ -145,9 +145,8 @@ public final class RulePolicy {
   }
 
   /**
-   * Returns the views that a listing has found below {@code wildcard} although another set of its
-   * {@link #listOtherViewSets} had them before. So they are not moving to that set: they come from
-   * it, or have both ancestors.
+   * Returns the views that have stayed both below {@code wildcard} and in one of its {@link
+   * #listOtherViewSets}, as those with two ancestors of one type do.
    */
   public ViewSet getSharedViews(Rule wildcard) {
     return viewSets.getOrDefault(formatSharedViewsKey(wildcard), ViewSet.EMPTY);
