@@ -69,7 +69,7 @@ An owner sent and received about 8,600 packets a second, at about 70 µs each ou
 In run 2, a new reaction to slow machines moved 105 replicas for nothing, and gave a region's owner a second partition, which kept that region stale for 22 s.
 [The remaining stalls](storm-remaining-stalls.md) has the bursts of the last three runs, and what stands in the way of the targets.
 
-The latest commands are not random: the same two transformers were among the four latest in each of runs 4, 6, 7 and 8. They are untraced.
+The latest commands are not random: the same two transformers were among the four latest in each of runs 4, 6, 7 and 8. Most had an HTTP gateway whose [feed was not confirmed](bugs/returning-meters-starve-feed.md).
 
 ## Beyond the standard storm
 

@@ -1,0 +1,24 @@
+# A shed that took effect late restored itself
+
+**Found** by a model that tested 0.3.0, as a documented limit. The receiver confirmed a shed, and lowered the load after `shed_effect_ms`. The rule restored at a constant demand.
+
+**Cause.** The rule settled the reductions at a fixed time, although nothing had fallen yet. It then took the shed's fall for one of the demand.
+
+**Fix.** The two histories send the same readings, and waiting is safe in both: a shed that has taken nothing disconnects nobody while it stands. So `shed_effect_ms` starts again with each scan in which the sum
+is still past the shed threshold, and has fallen by less than the distance between the thresholds (`ScanResult.lacksShedEffect`).
+
+| Option | Verdict |
+|---|---|
+| Count every fall as the shed's | No value would ever restore. `shed_effect_ms` of a day already selects that |
+| Wait while the overload lasts, whatever has fallen | Also prolongs a large shed that was merely too small, and that one disconnects customers |
+| Wait while the sum of the meters' falls is small | Varying loads exceed any such limit without a shed |
+| Settle at the first scan that shows a fall | The meters report in turn, so it would record a part |
+
+Only the fix was built.
+
+**Cost.** After a shed without a visible effect, a sudden fall of the demand restores only after `restore_after_ms`. A gradual one must exceed the restore threshold by what fell until the effect's end.
+A receiver that changes no load needs `shed_effect_ms: 0`. `RepeatedShedTest.aSupersededRestoreEndsAManualShedIfItIsConfirmed` had such a receiver, which now takes 300 W.
+
+**Left.** A second stage that follows a visible effect by more than `shed_effect_ms`, and a late effect on a field that is no sum, such as a voltage. Only the first option excludes those.
+
+**Test.** `OwnRestoreTest.aLateEffectDoesNotJustifyTheRestore`. `aLateSecondStageDoesNotJustifyTheRestore` is an expected failure.
