@@ -163,20 +163,31 @@ class StoreScenario:
             conditions.append((total_w > THRESHOLD_W, confirmed_ms))
         return conditions
 
+    def is_met_throughout(self, failover: range) -> bool:
+        """Each source counts with the lowest of its value before `failover` and the readings that it delayed."""
+        total_w = 0
+        for readings in self.sources:
+            earlier = [reading for reading in readings if reading.saved_ms < failover.start]
+            delayed = [reading for reading in readings if failover.start <= reading.saved_ms <= failover.stop]
+            total_w += min(reading.power_w for reading in earlier[-1:] + delayed) if earlier else 0
+        return total_w > THRESHOLD_W
+
     def find_command_ms(self, policy):
         """The policy truth gives the end of the first true hold. Like P7, it allows MAX_PAUSED_MS of failovers in that."""
         conditions = {
             "truth": lambda: self.list_conditions(lambda reading: reading.true_ms),
             "present": lambda: self.list_conditions(lambda reading: reading.saved_ms),
+            "minimum": lambda: self.list_conditions(lambda reading: reading.saved_ms),
             "saved_time": lambda: self.list_conditions(lambda reading: reading.saved_ms),
             "timestamp": lambda: self.list_conditions(lambda reading: reading.timestamp_ms),
             # A proven reading was measured at most MAX_CLOCK_LAG_MS before it was saved.
             "bounded": lambda: self.list_conditions(lambda reading: reading.saved_ms, MAX_CLOCK_LAG_MS),
         }[policy]()
+        failovers = [failover for failover in self.failovers if policy != "minimum" or not self.is_met_throughout(failover)]
         steps = []
         for time_ms, (is_met, confirmed_ms) in zip(TIMES_MS, conditions):
-            in_failover = any(time_ms in failover for failover in self.failovers)
-            is_paused = in_failover and (policy == "present" or (policy == "truth" and not is_met))
+            in_failover = any(time_ms in failover for failover in failovers)
+            is_paused = in_failover and (policy in ("present", "minimum") or (policy == "truth" and not is_met))
             steps = steps + [is_paused] if is_met or is_paused else []
             if sum(steps) * STEP_MS > MAX_PAUSED_MS:
                 steps = steps[steps.index(True) + 1:] if policy == "truth" else []
@@ -189,7 +200,7 @@ def print_store_policies(seed_count, failover_count, clock_error_ms):
     print(f"failover_count={failover_count} clock_error_ms={clock_error_ms}")
     scenarios = [StoreScenario(seed, failover_count, clock_error_ms) for seed in range(seed_count)]
     justified_times_ms = [scenario.find_command_ms("truth") for scenario in scenarios]
-    for policy in ["present", "saved_time", "timestamp", "bounded"]:
+    for policy in ["present", "minimum", "saved_time", "timestamp", "bounded"]:
         commands = [(scenario.find_command_ms(policy), justified_ms) for scenario, justified_ms in zip(scenarios, justified_times_ms)]
         delays_ms = [command_ms - justified_ms for command_ms, justified_ms in commands if command_ms < END_MS]
         justified = [delay_ms for delay_ms in delays_ms if delay_ms >= 0]

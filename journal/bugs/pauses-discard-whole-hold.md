@@ -9,6 +9,16 @@
 **What remains.** An overload that lasted, and one that ended during each change of owner, give the rule the same versions. Only the readings' timestamps could tell them apart, and
 [a proven one may be 6 s off](../rule-confirmation.md#holds-from-the-stored-readings). A late command is safe in both. Holds that are started faster than about 1,300 per second are still logged late.
 
+**Second attempt.** The six pauses take 622 to 750 ms each, and the test needs 400 ms.
+
+| Option | Result |
+|---|---|
+| Log the holds every 10 ms instead of 200 ms | Pauses of 524 to 595 ms, and the shed after 22.2 s instead of 24.3 s, for 20 times the entries. The rest is the election and the feed's confirmation. Not kept |
+| Count a failover if the condition holds with each source's lowest value in it | The policy `minimum` of `model/hold.py`. With six failovers and 2,000 seeds it has no false command, and a mean delay of 2.2 s instead of 5.5 s, also with clocks that are 4 s off |
+
+So a fix is possible without timestamps, which the paragraph above denies too broadly. It is not built. A new owner would have to track each source's minimum from its predecessor's last logged hold on, in the path of
+every reading, and know that every delayed reading has arrived, which only a feed shows. The model assumes that.
+
 **Cost.** About 4 bytes per pause in a logged hold.
 
 **Test.** `HoldTest.aHoldKeepsItsLongestEndWithTwoSecondsOfPauses`. `RuleFaultTest.sixChangesOfOwnerDoNotResetAHold` requires 20 s, and stays an expected failure.

@@ -27,6 +27,7 @@ The former owner is exempt from that wait only until its next edit, which in a s
 
 The first simulations had no delay within a site, and the reading was then saved a few milliseconds before the reply. Exempting the partition that has refused the reading would leave the gateway's other partitions unconfirmed.
 
-**Not measured** on the 120 servers. The last row of the first table has another cause: its hold pauses during its own move.
+**Not measured** on the 120 servers. The last row of the first table is not explained by it. That transformer moved between the end of its hold and the confirmation, and its delay fits a restart at the change's end.
+In the simulator such a move pauses the hold for 0.5 s, and delays the shed by at most 0.8 s. A longer freeze, which loses the feed or [exceeds the pauses' 2 s](pauses-discard-whole-hold.md), is a guess.
 
 **Test.** `ReturningMeterHoldTest`.

@@ -12,4 +12,7 @@ The attempt shed 9.7 s after the freeze, where the hold requires 15 s. The view 
 
 **Not fixed.** The two differ in the meter's previous value and in the version that first had its reading. Keeping those costs a store for each reading, and a history of versions on each hop. The late command is safe in both.
 
+Two further options were rejected by reasoning. Reading the previous value from the store, only for frozen sources, does not suffice: a sample with a low margin either lacks the spike, or has it beside a dip of the others.
+Scanning at once when the copy jumps would save the record one round trip later, and only shorten the interval in which a failover loses it.
+
 **Test.** `HoldRestartTest.anUnneededSpikeJustBeforeAChangeOfOwnerDoesNotRestartAHold` is an expected failure. `aLoadThatFreezesJustBeforeAChangeOfOwnerRestartsAHold` is the other history.

@@ -169,7 +169,8 @@ final class PolicyReplicator {
     ViewSet sharedViews = book.policy.getSharedViews(wildcard);
     return counts.entrySet().stream()
         .filter(entry ->
-            entry.getValue() >= MIN_SHARED_LISTING_COUNT || sharedViews.containsHash(entry.getKey()))
+            entry.getValue() >= MIN_SHARED_LISTING_COUNT
+                || sharedViews.containsHash(entry.getKey()))
         .mapToLong(Map.Entry::getKey);
   }
 }

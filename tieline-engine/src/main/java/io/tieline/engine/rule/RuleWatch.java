@@ -98,8 +98,8 @@ final class RuleWatch {
   private long nextBlockRecordMs;
 
   /**
-   * The owner time from which {@link Rule#shedEffectMs} counts. It is not before the end of the last
-   * command's delivery, nor before the last scan that {@link ScanResult#lacksShedEffect}.
+   * The owner time from which {@link Rule#shedEffectMs} counts. It is not before the end of the
+   * last command's delivery, nor before the last scan that {@link ScanResult#lacksShedEffect}.
    */
   private long effectStartMs;
 
