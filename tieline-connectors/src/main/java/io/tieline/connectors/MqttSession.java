@@ -49,6 +49,7 @@ final class MqttSession {
   private final Vertx vertx = MqttClients.createVertx();
   private final Context context = vertx.getOrCreateContext();
   private volatile @Nullable IOException failure;
+  private volatile boolean connected;
   private volatile boolean closed;
 
   // Used by the event loop only.
@@ -96,6 +97,10 @@ final class MqttSession {
     }
   }
 
+  boolean isConnected() {
+    return connected;
+  }
+
   private void openConnection() {
     if (closed || failure != null) {
       return;
@@ -140,6 +145,7 @@ final class MqttSession {
           }
         });
     started = true;
+    connected = true;
     loggedDisconnectCause = "";
     inbox.addEntry(
         new MqttInbox.Connected(
@@ -226,6 +232,7 @@ final class MqttSession {
 
   /** Logs each different cause of an outage once. */
   private void onDisconnected(Throwable reported) {
+    connected = false;
     Throwable cause =
         reported instanceof MqttConnectionException refusal
             ? new IOException(describeRefusal(refusal.code()))

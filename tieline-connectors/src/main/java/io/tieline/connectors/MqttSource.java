@@ -209,9 +209,9 @@ public final class MqttSource implements Source {
         unknownBatches.processBatches(
             unknownSession.getConnection(),
             () ->
-                deferralSession.hasOwnSession()
-                    ? unknownSession.isWaitingForBroker()
-                    : deferralSession.isWaitingForBroker(),
+                !session.isConnected()
+                    || (deferralSession.hasOwnSession() ? unknownSession : deferralSession)
+                        .isWaitingForBroker(),
             sink.getTopologyRevision(),
             System.nanoTime());
         if (sink.resendRefusedEvents()) {
