@@ -18,7 +18,7 @@ Refusing every drain or move that exceeds a quota was rejected. Where the limit 
 **Cost.** One request to each node of the site before a drain or a takeover, and to the edited nodes before a move that adds over 1/16 to a node's meters. A node that is down delays each by 2 s.
 A site whose disks are always full splits a partition only onto added nodes.
 
-**Limits.** The replacement of a dead node only gets the warning, because the group needs that replica. A few meters that move to nodes with a shorter history get that shorter history.
+**Limits.** The replacement of a dead node got [its check later](replacement-expires-history.md). A few meters that move to nodes with a shorter history get that shorter history.
 The catalog can choose other nodes than the drain's estimate.
 
 **Tests.** `SiteMoveQuotaTest`.

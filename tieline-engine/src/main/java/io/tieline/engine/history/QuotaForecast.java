@@ -44,7 +44,7 @@ public final class QuotaForecast {
   private final Map<String, HistoryCapacity> capacitiesByNode = new TreeMap<>();
   private final Map<Integer, Long> bytesByPartition = new HashMap<>();
 
-  private QuotaForecast(ClusterMap map, List<HistoryCapacity> capacities) {
+  QuotaForecast(ClusterMap map, List<HistoryCapacity> capacities) {
     this.map = map;
     Map<Integer, Long> copiedBytes = new HashMap<>();
     for (HistoryCapacity capacity : capacities) {
@@ -144,7 +144,7 @@ public final class QuotaForecast {
   }
 
   /** Returns, by node, the size of its replicas divided by their quota. */
-  private Map<String, Double> computeUsages() {
+  Map<String, Double> computeUsages() {
     return capacitiesByNode.keySet().stream()
         .collect(
             Collectors.toMap(
@@ -155,7 +155,7 @@ public final class QuotaForecast {
   }
 
   /** Returns the usage that a majority of the replicas reaches. A silent node counts as empty. */
-  private static double findMajorityUsage(Map<String, Double> usages, PartitionInfo partition) {
+  static double findMajorityUsage(Map<String, Double> usages, PartitionInfo partition) {
     return partition.replicas().stream()
         .mapToDouble(name -> usages.getOrDefault(name, 0.0))
         .sorted()
@@ -245,7 +245,7 @@ public final class QuotaForecast {
   }
 
   /** A present standby copy counts too, since the node keeps it until its site has another. */
-  private long computeQuotaBytes(String nodeName) {
+  long computeQuotaBytes(String nodeName) {
     HistoryCapacity capacity = getCapacity(nodeName);
     Set<Integer> copiedIds = new HashSet<>();
     capacity.usages().stream()

@@ -1,5 +1,7 @@
 package io.tieline.testkit.history;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tieline.engine.catalog.operation.MembershipEditor;
 import static io.tieline.engine.history.ReadingLookup.Fact.DELETED;
 import static io.tieline.testkit.history.HistoryFixture.SECOND;
 import static io.tieline.testkit.history.HistoryFixture.getFiles;
@@ -108,6 +110,39 @@ final class DiskLimitTest {
     stopped.getLast().kill();
     sealSegments(site, 12);
     return site;
+  }
+
+  /** One of three replicas is too small, and so is the only spare. */
+  @Test
+  void aDeadNodeIsReplacedOnlyOnceThatExpiresNothing() {
+    HistoryFixture site = new HistoryFixture(1, 4, 0);
+    List<SimulatedNode> followers = site.listFollowers();
+    SimulatedNode spare =
+        site.cluster.listNodes().stream()
+            .filter(node -> !site.listVoters().contains(node))
+            .findFirst()
+            .orElseThrow();
+    List.of(followers.getFirst(), spare)
+        .forEach(node -> getFiles(node).getInventory().setMaxBytes(4_000));
+    sealSegments(site, 7);
+    ClusterMap map = site.cluster.getNewestMap(HistoryFixture.SITE);
+    site.cluster.waitForResult(
+        site.admin.changeSettings(
+            map, map.getSites().getFirst(), Map.of("replace_after_ms", "5000")));
+
+    SimulatedNode dead = followers.getLast();
+    dead.kill();
+    site.world.runFor(20 * SECOND);
+
+    assertThat(site.getCatalog().expiredBeforeMs()).isZero();
+    MembershipEditor editor = new MembershipEditor(site.admin, map, _ -> {});
+    assertThatThrownBy(() -> site.cluster.waitForResult(editor.removeNode(dead.getName())))
+        .hasMessageContaining("have no room for its history");
+
+    getFiles(spare).getInventory().setMaxBytes(0);
+    site.waitUntil("the spare is a voter", () -> site.listVoters().contains(spare));
+    assertThat(site.getCatalog().expiredBeforeMs()).isZero();
+    site.checkEveryReadingIsStoredOnce();
   }
 
   @Test

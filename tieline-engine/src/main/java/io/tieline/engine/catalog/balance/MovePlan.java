@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.balance;
 
+import java.util.stream.Stream;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -40,6 +41,7 @@ final class MovePlan {
   final List<MovePlanner.Move> moves = new ArrayList<>();
 
   private final SiteObserver observer;
+  private final ReplicaMoveGuard guard;
   private final CpuShortageDetector cpuShortageDetector;
   private final Map<Integer, List<String>> replicasByGroup = new HashMap<>();
   private final Map<String, Set<String>> peers = new HashMap<>();
@@ -48,8 +50,9 @@ final class MovePlan {
   private final Map<String, Integer> gainedCounts = new HashMap<>();
   private int freeMoveCount;
 
-  MovePlan(SiteMap site, SiteObserver observer) {
+  MovePlan(SiteMap site, SiteObserver observer, ReplicaMoveGuard guard) {
     this.observer = observer;
+    this.guard = guard;
     cpuShortageDetector = new CpuShortageDetector(site, observer);
     drainingNodes = site.drainingNodes();
     policy = new ReplicaPolicy(site.nodes(), drainingNodes);
@@ -118,7 +121,8 @@ final class MovePlan {
 
   /**
    * Returns the node that should join {@code remaining} in a group. One that already shares a group
-   * with all of them comes first, so that a replica set stays one set.
+   * with all of them comes first, so that a replica set stays one set. A drain, whose command has
+   * compared the quotas itself, takes a node that the guard refuses if there is no other.
    */
   @Nullable String findSpare(
       PartitionInfo group, List<String> remaining, Predicate<String> eligible) {
@@ -128,9 +132,9 @@ final class MovePlan {
             .filter(replicas -> replicas.containsAll(remaining))
             .flatMap(List::stream)
             .collect(Collectors.toSet());
-    return usableNodes.stream()
+    List<String> candidates = usableNodes.stream()
         .filter(name -> !group.replicas().contains(name) && eligible.test(name))
-        .min(
+        .sorted(
             Comparator.comparing(observer::isSlow)
                 .thenComparing(name -> !setMembers.contains(name))
                 .thenComparing(this::isUnreliable)
@@ -141,7 +145,20 @@ final class MovePlan {
                                 .filter(
                                     other -> !peers.getOrDefault(name, Set.of()).contains(other))
                                 .count()))
-        .orElse(null);
+        .toList();
+    boolean draining =
+        group.replicas().stream()
+            .anyMatch(name -> drainingNodes.contains(name) && !remaining.contains(name));
+    return candidates.stream()
+        .filter(name -> guard.allowsMove(addReplica(group, remaining, name), name))
+        .findFirst()
+        .orElse(draining && !candidates.isEmpty() ? candidates.getFirst() : null);
+  }
+
+  private static PartitionInfo addReplica(
+      PartitionInfo group, List<String> remaining, String target) {
+    return new PartitionInfo(
+        group.id(), Stream.concat(remaining.stream(), Stream.of(target)).toList());
   }
 
   /** Returns whether the node's machine has recently denied it a core. */
@@ -172,6 +189,7 @@ final class MovePlan {
       replicaLoads.merge(source, -observer.getLoad(group.id()), Double::sum);
     }
     if (target != null) {
+      guard.recordMove(addReplica(group, replicas, target), target);
       replicas.add(target);
       replicaLoads.merge(target, observer.getLoad(group.id()), Double::sum);
       reserveMove(target);

@@ -56,10 +56,10 @@ final class MovePlanner {
   private final SiteObserver observer;
   private final MovePlan plan;
 
-  MovePlanner(SiteMap site, SiteObserver observer) {
+  MovePlanner(SiteMap site, SiteObserver observer, ReplicaMoveGuard guard) {
     this.site = site;
     this.observer = observer;
-    plan = new MovePlan(site, observer);
+    plan = new MovePlan(site, observer, guard);
   }
 
   List<Move> planMoves() {

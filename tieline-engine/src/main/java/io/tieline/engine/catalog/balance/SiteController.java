@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.balance;
 
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.engine.catalog.directory.NodeDirectory;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -84,6 +85,7 @@ public final class SiteController {
   private final Catalog catalog;
   private final StatusCollector collector;
   private final SuccessorAssigner successorAssigner;
+  private final HistoryQuotaGuard quotaGuard;
   private final Timer timer;
   private final Map<Integer, Transfer> lastTransfers = new HashMap<>();
   private final SplitPolicy splitPolicy;
@@ -104,6 +106,7 @@ public final class SiteController {
     this.replication = replication;
     this.catalog = catalog;
     collector = new StatusCollector(loop, server, control, directory);
+    quotaGuard = new HistoryQuotaGuard(new AdminClient(loop, control, 0));
     successorAssigner = new SuccessorAssigner(directory, server, control, replication);
     server.register(RECONCILE_METHOD, Role.NODE, this::handleReconcile);
     server.register(
@@ -159,7 +162,8 @@ public final class SiteController {
     }
     termObserver.getCpuShortages().forEach(this::markSlow);
     successorAssigner.assignSuccessors(site, termObserver);
-    List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
+    quotaGuard.startRound(Objects.requireNonNull(directory.getMap()), site, termObserver);
+    List<MovePlanner.Move> moves = new MovePlanner(site, termObserver, quotaGuard).planMoves();
     long featureLevel =
         Math.max(site.settings().featureLevel(), termObserver.getCommonFeatureLevel(site));
     List<NodeInfo> nodes = termObserver.listConfiguredNodes(site);

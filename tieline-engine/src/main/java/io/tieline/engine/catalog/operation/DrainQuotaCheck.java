@@ -34,17 +34,14 @@ final class DrainQuotaCheck {
             .toList();
   }
 
-  /**
-   * {@code marked} is the node's site with the node as draining. A node that does not answer is not
-   * refused, because the catalog replaces its replicas anyway.
-   */
+  /** {@code marked} is the node's site with the node as draining. */
   static CompletableFuture<Void> checkDrain(
       AdminClient admin, ClusterMap map, SiteMap marked, String nodeName) {
     return QuotaForecast.collectForecast(admin, map, marked.nodes())
         .thenAccept(present -> {
           ClusterMap drained = new DrainQuotaCheck(present, marked).placeReplicas(map, marked);
           String deficits = present.withChanges(drained, Map.of()).describeGrowthDeficits(present);
-          if (present.hasNode(nodeName) && !deficits.isEmpty()) {
+          if (!deficits.isEmpty()) {
             throw new IllegalStateException(
                 "without %s, the nodes of site %s have no room for its history, so the drain would expire the oldest of it; nothing was changed:%s"
                     .formatted(nodeName, marked.name(), deficits + QuotaForecast.REMEDY));

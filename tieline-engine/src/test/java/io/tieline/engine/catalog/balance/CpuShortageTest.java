@@ -178,7 +178,7 @@ final class CpuShortageTest {
       observer.recordRound(site, statuses, second * SECOND);
       site = site.withSlowNodes(observer.listSlowNodes(site));
       successors = SuccessorPlanner.planSuccessors(site, observer, successors);
-      for (MovePlanner.Move move : new MovePlanner(site, observer).planMoves()) {
+      for (MovePlanner.Move move : new MovePlanner(site, observer, (_, _) -> true).planMoves()) {
         moves.add(move);
         site = site.withGroup(move.group());
       }

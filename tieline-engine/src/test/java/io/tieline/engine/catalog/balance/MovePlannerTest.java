@@ -60,7 +60,7 @@ class MovePlannerTest {
         eventCounts[id] += id % 3 == second / 20 % 3 ? 100_000 : 10_000;
       }
       observer.recordRound(site, createStatuses(), second * SECOND);
-      for (MovePlanner.Move move : new MovePlanner(site, observer).planMoves()) {
+      for (MovePlanner.Move move : new MovePlanner(site, observer, (_, _) -> true).planMoves()) {
         site = site.withGroup(move.group());
         Integer previousSecond = lastMoveSeconds.put(move.group().id(), second);
         if (previousSecond != null) {
@@ -80,7 +80,7 @@ class MovePlannerTest {
         eventCounts[id] += id % 3 == 0 && second % 40 >= 35 ? rate : 10_000;
       }
       observer.recordRound(site, createStatuses(), second * SECOND);
-      assertThat(new MovePlanner(site, observer).planMoves()).isEmpty();
+      assertThat(new MovePlanner(site, observer, (_, _) -> true).planMoves()).isEmpty();
     }
   }
 
@@ -101,7 +101,7 @@ class MovePlannerTest {
         statuses.remove("a");
       }
       observer.recordRound(site, statuses, second * SECOND);
-      assertThat(new MovePlanner(site, observer).planMoves()).as("second %d", second).isEmpty();
+      assertThat(new MovePlanner(site, observer, (_, _) -> true).planMoves()).as("second %d", second).isEmpty();
     }
   }
 
@@ -114,7 +114,7 @@ class MovePlannerTest {
         eventCounts[id] += id % 3 == 0 && second > 40 ? 50_000 : 10_000;
       }
       observer.recordRound(site, createStatuses(), second * SECOND);
-      if (!new MovePlanner(site, observer).planMoves().isEmpty()) {
+      if (!new MovePlanner(site, observer, (_, _) -> true).planMoves().isEmpty()) {
         moveSeconds.add(second);
       }
     }
@@ -133,7 +133,7 @@ class MovePlannerTest {
         eventCounts[id] += atPeak ? 50_000 : 20_000;
       }
       observer.recordRound(site, createStatuses(), second * SECOND);
-      List<MovePlanner.Move> moves = new MovePlanner(site, observer).planMoves();
+      List<MovePlanner.Move> moves = new MovePlanner(site, observer, (_, _) -> true).planMoves();
       assertThat(atPeak ? moves : List.of()).as("second %d", second).isEmpty();
       moves.forEach(move -> site = site.withGroup(move.group()));
     }
