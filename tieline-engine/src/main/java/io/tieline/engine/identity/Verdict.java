@@ -35,7 +35,13 @@ public enum Verdict {
   STORED_ONLY(EventResult.SAVED),
 
   /** The verdict depends on a lost segment that may return. It is never logged. */
-  IN_LOST_RANGE(EventResult.IN_LOST_RANGE);
+  IN_LOST_RANGE(EventResult.IN_LOST_RANGE),
+
+  /**
+   * The same, but the event may be current after a reboot. Its first arrival is logged, and makes
+   * its source held and reporting, so that its feed can pass it.
+   */
+  REBOOT_IN_LOST_RANGE(EventResult.IN_LOST_RANGE);
 
   static final Verdict[] VALUES = values();
 
@@ -78,7 +84,7 @@ public enum Verdict {
 
   /** Returns whether applying the event can change its source. */
   public boolean hasEffect() {
-    return isSaved() || isRejection();
+    return isSaved() || isRejection() || this == REBOOT_IN_LOST_RANGE;
   }
 
   /** Returns whether the event is neither stored nor worth a retry. */

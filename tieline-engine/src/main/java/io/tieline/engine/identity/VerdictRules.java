@@ -35,8 +35,7 @@ public record VerdictRules(
       return Verdict.UNDECIDED;
     }
     if (hasFact(event, Fact.RECOVERABLE) && !followsDeletedEvents(event)) {
-      // If its feed passed a current event, the source would count as silent.
-      return mayFollowReboot(event) ? Verdict.UNDECIDED : Verdict.IN_LOST_RANGE;
+      return mayFollowReboot(event) ? Verdict.REBOOT_IN_LOST_RANGE : Verdict.IN_LOST_RANGE;
     }
     if (event.getVerdictIfNew() != Verdict.NEW) {
       return event.getVerdictIfNew();

@@ -1,5 +1,6 @@
 package io.tieline.testkit.history;
 
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.protocol.ingest.EventResult.DUPLICATE;
 import static io.tieline.protocol.ingest.EventResult.EXPIRED;
@@ -19,7 +20,6 @@ import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.store.Segment;
 import io.tieline.testkit.history.HistoryFixture.Reading;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -184,18 +184,45 @@ final class DeletedHistoryTest {
     assertThat(getReadingCount(0)).isEqualTo(4);
   }
 
-  @Test
-  void aRebootedMeterDoesNotWaitForALostSegment() {
+  /** With a resend in place of a reboot, the first readings are in the lost segment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRebootedMeterThatWaitsForALostSegmentIsHeldAndHoldsBackNoFeed(boolean resends) {
     for (int sequence = 1; sequence <= 100; sequence++) {
-      saveReading(createReading(0, sequence, 2_000 * sequence));
+      saveReading(createReading(0, sequence, 1_000 * sequence));
     }
-    loseSegments();
+    Map<String, byte[]> files = loseSegments();
+    LongHashSet answeredTags = new LongHashSet();
+    SimulatedClient client = site.cluster.addClient(HistoryFixture.SITE);
+    site.waitUntil("the client has a map", () -> client.getDirectory().getMap() != null);
+    IngestStream stream =
+        client
+            .getIngestRouter()
+            .openStream(0, "gateway", false, (tag, result) -> answeredTags.add(tag));
+    int handle = getGraph().findHandle(0, site.meterIds.getFirst());
 
-    EventResult result = sendReading(createReading(0, 2, 2_137), false);
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      boolean reports = sequence <= 10;
+      if (reports) {
+        Reading reading = createReading(0, sequence, 1_000 * sequence + (resends ? 0 : 137));
+        assertThat(stream.offer(createEvents(reading, -sequence), 0)).isOne();
+      }
+      assertThat(stream.offer(createEvents(createReading(1, sequence, getNowMs()), sequence), 0))
+          .isOne();
+      site.world.runFor(SECOND);
 
-    KnownIssue.expectFailure(
-        "the result after a reboot",
-        () -> assertThat(result).as("the result after a reboot").isEqualTo(SAVED));
+      assertThat(getGraph().getFeeds().listFeeds()).isNotEmpty().noneMatch(Feed::isLost);
+      if (reports) {
+        assertThat(getGraph().getSources().isNotCurrent(handle)).isTrue();
+        assertThat(getGraph().getSources().isReporting(handle)).isTrue();
+      }
+    }
+
+    assertThat(getGraph().getSources().isReporting(handle)).as("despite the retries").isFalse();
+    assertThat(answeredTags).hasSize(20).allMatch(tag -> tag > 0);
+    returnSegments(files);
+    site.waitUntil("every reading has a result", () -> answeredTags.size() == 30);
+    assertThat(getReadingCount(0)).isEqualTo(resends ? 100 : 110);
   }
 
   @Test

@@ -33,6 +33,7 @@ public final class EventJudge {
   private final PlausibilityFilter plausibility;
   private final BitSet implausibleEvents = new BitSet();
   private final List<UndecidedEvents> undecided = new ArrayList<>();
+  private final WaitingEvents waitingEvents = new WaitingEvents();
   private ActorGraph graph;
 
   // The batch.
@@ -221,6 +222,9 @@ public final class EventJudge {
         }
       }
       verdicts[index] = rules.judgeEvent(event);
+      if (verdicts[index] == Verdict.REBOOT_IN_LOST_RANGE && !waitingEvents.addEvent(event)) {
+        verdicts[index] = Verdict.IN_LOST_RANGE;
+      }
       if (verdicts[index].isSaved()) {
         event.addToLookup(nextPosition);
         if (verdicts[index] != Verdict.STORED_ONLY

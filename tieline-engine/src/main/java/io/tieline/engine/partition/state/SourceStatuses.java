@@ -247,6 +247,16 @@ final class SourceStatuses {
     changeStatus(handle, 0, SourceTable.NOT_CURRENT, version);
   }
 
+  /** Like {@link #markNotCurrent}, for a source that has just sent an event. */
+  void markReporting(int handle, long version) {
+    sources.identities.recordReport(handle, graph.getTimeMs());
+    changeStatus(
+        handle,
+        SourceTable.STOPPED,
+        SourceTable.NOT_CURRENT | (sources.isSilent(handle) ? REPORTING : 0),
+        version);
+  }
+
   /** Like {@link #markNotCurrent}, for a source that has given no sign of a later event. */
   void markUnconfirmed(int handle, long version) {
     changeStatus(handle, 0, getUnconfirmedFlags(handle), version);

@@ -173,7 +173,7 @@ final class SourceUpdater {
       buffers.stageCodes[index] = code;
       Verdict verdict = Verdict.fromCode(code);
       if (!verdict.isSaved()) {
-        if (verdict.isRejection() && !backfill && sources.findRefusal(handle, typeIndex) == null) {
+        if (verdict.hasEffect() && !backfill && sources.findRefusal(handle, typeIndex) == null) {
           rejectedEvents.add(
               new RejectedEvent((int) handle, values[EventStage.TIMESTAMPS + index], verdict));
         }
@@ -206,6 +206,10 @@ final class SourceUpdater {
   /** A rejected event is a sign that the silence which a known zero announced may have ended. */
   private void applyRejection(RejectedEvent event) {
     int handle = event.handle();
+    if (event.verdict() == Verdict.REBOOT_IN_LOST_RANGE) {
+      graph.statuses.markReporting(handle, version);
+      return;
+    }
     if (sources.isNotCurrent(handle) || !getType().isKnownZero(source.moveTo(handle))) {
       return;
     }
