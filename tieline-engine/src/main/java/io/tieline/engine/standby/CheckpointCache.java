@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All arrays, except that of the newest entry, fit in one share of the heap. Beyond it spare
  * buffers and bases are dropped, and then the least recently used entries: those that were created
- * here move to temporary files, since their readers cannot get the same bytes again.
+ * here move to temporary files, since their readers cannot get the same bytes again. An upload is
+ * in such a file from its start.
  */
 final class CheckpointCache {
   private static final String SPILL_PREFIX = "spilled-checkpoint-";
@@ -34,7 +35,7 @@ final class CheckpointCache {
   private static final long FALLBACK_TIMEOUT_NS = 6_000_000_000L;
 
   private static final class Entry {
-    final int length;
+    int length;
 
     /** Null once the entry is in {@link #spillName}. */
     byte @Nullable [] bytes;
@@ -46,11 +47,12 @@ final class CheckpointCache {
     boolean shared;
 
     boolean created;
+    boolean uploaded;
     int partitionId;
     String spillName = "";
     long expiryNs;
 
-    Entry(byte[] bytes, int length) {
+    Entry(byte @Nullable [] bytes, int length) {
       this.bytes = bytes;
       this.length = length;
     }
@@ -132,7 +134,7 @@ final class CheckpointCache {
     putEntry(name, entry);
   }
 
-  /** Adds bytes that their reader or uploader can supply again. */
+  /** Adds bytes that their reader can supply again. */
   void putEntry(String name, byte[] bytes) {
     putEntry(name, new Entry(bytes, bytes.length));
   }
@@ -237,10 +239,27 @@ final class CheckpointCache {
     return entriesByName.containsKey(name);
   }
 
-  /** Returns the bytes of {@link #putEntry(String, byte[])}; empty without such an entry. */
-  byte[] getSuppliedBytes(String name) {
+  /** Returns 0 without an upload of that name. */
+  int getUploadedLength(String name) {
+    return entriesByName.get(name) instanceof Entry entry && entry.uploaded ? entry.length : 0;
+  }
+
+  /** Makes {@code chunk} the end of an upload. {@code offset} must not exceed its length. */
+  void writeUpload(String name, int offset, byte[] chunk, Runnable callback) {
     Entry entry = entriesByName.get(name);
-    return entry == null || entry.bytes == null || entry.created ? new byte[0] : entry.bytes;
+    if (entry == null || !entry.uploaded) {
+      removeEntry(name);
+      entry = new Entry(null, 0);
+      entry.uploaded = true;
+      entry.spillName = SPILL_PREFIX + nextSpillNumber++;
+    }
+    entry.length = offset + chunk.length;
+    renewEntry(name, entry, UNREAD_TIMEOUT_NS);
+    String spillName = entry.spillName;
+    disk.submit(
+        Disk.JobQueue.BACKGROUND,
+        files -> files.writeFile(spillName, offset, chunk, 0, chunk.length),
+        callback);
   }
 
   void sendChunk(String name, int offset, int length, ControlCallback reply) {

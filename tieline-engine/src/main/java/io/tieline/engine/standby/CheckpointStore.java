@@ -25,7 +25,6 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.SegmentCatalog;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -76,7 +75,12 @@ final class CheckpointStore {
    */
   private static final long SEAL_WAIT_NS = 400_000_000;
 
-  private static final int HEAP_BYTES_PER_RECEIVED_BYTE = 4;
+  /**
+   * A receiver holds the file, the seed's snapshot and the state. The creator has held as much: the
+   * state, its capture and the served copy.
+   */
+  private static final int HEAP_BYTES_PER_RECEIVED_BYTE = 3;
+
   private static final int MAX_CHECKPOINT_BYTES = Integer.MAX_VALUE - 8;
 
   final DiskBacklog backlog;
@@ -411,8 +415,7 @@ final class CheckpointStore {
     String name = CheckpointInfo.getFileName(request.readLong(), request.readVarInt());
     int offset = request.readVarInt();
     byte[] chunk = request.readBytes();
-    byte[] received = cache.getSuppliedBytes(name);
-    int length = received.length;
+    int length = cache.getUploadedLength(name);
     String problem =
         offset > length
             ? Seed.MISSING_BYTES_PREFIX
@@ -426,11 +429,8 @@ final class CheckpointStore {
       reply.onFailure(problem);
       return;
     }
-    byte[] bytes = Arrays.copyOf(received, offset + chunk.length);
-    System.arraycopy(chunk, 0, bytes, offset, chunk.length);
     cachedFileNames.remove(name);
-    cache.putEntry(name, bytes);
-    reply.onSuccess(new WireWriter(0));
+    cache.writeUpload(name, offset, chunk, () -> reply.onSuccess(new WireWriter(0)));
   }
 
   /** Returns why this node cannot receive a checkpoint of {@code length} bytes, or "". */

@@ -169,7 +169,7 @@ final class BackupTest {
   void aRestoreNamesTheHeapThatItNeedsAndSucceedsWithIt() {
     Backup backup = fixture.writeBackup(new HashMap<>());
     long requiredHeapBytes =
-        4L
+        3L
             * backup.copies().stream()
                 .flatMap(copy -> copy.checkpoints().stream())
                 .mapToInt(CheckpointInfo::length)
@@ -208,11 +208,8 @@ final class BackupTest {
             backup,
             restored.listNodes().stream().map(SimulatedNode::getInfo).toList());
 
-    KnownIssue.expectFailure(
-        "bytes of a checkpoint needs a heap",
-        () ->
-            assertThatCode(() -> restored.waitForResult(restorer.restoreCluster()))
-                .doesNotThrowAnyException());
+    assertThat(restored.waitForResult(restorer.restoreCluster()).listSiteNames())
+        .isEqualTo(GridDraft.SITES);
   }
 
   @Test
