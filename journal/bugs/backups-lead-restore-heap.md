@@ -7,9 +7,10 @@ Concurrent uploads that together exceeded a sixth also evicted each other, in ev
 
 **Fix.** Both use one limit, a quarter of the heap, and the error asks for a larger heap. After an eviction, the next attempt stages one group of a site at a time.
 
-**Limit.** A node can still create a larger checkpoint than an equal node accepts. Refusing that backup would protect less.
-`BackupTest.nodesRestoreTheBackupOfNodesWithTheSameHeap` shows it as an expected failure, with a simulated heap; it was not reproduced on real processes.
-A lower factor only moves the gap: the receiver holds the upload, the download, the file that it verifies and the seed's snapshot as whole arrays.
-The fix is to stream all four through files, which has not been attempted. A checkpoint takes about 40 B per meter and the tables over 164 B, so the limit on the tables usually applies first.
+**Second fix.** A node could still create a checkpoint that an equal node refused, because the receiver held four whole arrays: the upload, the download, the file that it verifies and the seed's snapshot.
+An upload now goes to a temporary file, which also ends the evictions, and the limit is a third of the heap. That is what the creator has held too: the state, its capture and the copy that it serves.
+Streaming the download and the snapshot would gain nothing, since the state itself must fit.
 
-**Test.** `BackupTest.aRestoreNamesTheHeapThatItNeedsAndSucceedsWithIt`. It has no script.
+Neither the refusal nor the new limit was run on real processes. A checkpoint takes about 40 B per meter, and [a topology](topology-exhausts-heap.md) needs 984 B, so only unsealed readings on a very small heap can reach it.
+
+**Tests.** `BackupTest.aRestoreNamesTheHeapThatItNeedsAndSucceedsWithIt` and `nodesRestoreTheBackupOfNodesWithTheSameHeap`, with a simulated heap.

@@ -14,7 +14,7 @@ An outage of a rack does the same to equal nodes: the survivors take the replica
 | Replace a node only if the spare has room for everything | One small replica deletes nothing, so this withholds more than necessary |
 | **Refuse a receiver if a majority of any partition would then exceed its quotas** | Chosen. It is the rule of a drain, and a group without a spare already has a safe fallback |
 
-**Fix.** `MovePlan.findSpare` passes every candidate through `HistoryQuotaGuard`. A drain prefers the nodes that it allows. `remove-node` now compares the quotas for a dead node too.
+**Fix.** `MovePlan.findSpare` passes every candidate through `CapacityGuard`. A drain prefers the nodes that it allows. `remove-node` now compares the quotas for a dead node too.
 
 **Cost.** A group whose spares are all refused tolerates fewer further faults: five replicas continue with four or three voters, and three with none to spare.
 While a replica is down in a site that has spares, the catalog asks each node for its capacity every 3 s. Other moves of replicas start one round, 1 s, later.

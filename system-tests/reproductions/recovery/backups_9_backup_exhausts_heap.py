@@ -11,11 +11,16 @@ from harness import log, require, run_scenario
 
 
 def run_test(cluster, is_control):
-    os.environ.setdefault("TIELINE_JAVA_OPTIONS", "-Xmx640m")
+    java_options = os.environ.get("TIELINE_JAVA_OPTIONS", "-Xmx640m")
+    # `cluster init` refuses so small a heap.
+    os.environ["TIELINE_JAVA_OPTIONS"] = "-Xmx2g"
     topology = {"M" + hashlib.sha512(str(index).encode()).hexdigest()[:99]: (f"T{index // 500}", f"S{index // 10000}", "R1", "a")
                 for index in range(1000000)}
     topology["Mb"] = ("Tb", "Sb", "R1", "b")
     cluster.create("ab", 1, topology=topology)
+    cluster.kill_nodes("a1")
+    os.environ["TIELINE_JAVA_OPTIONS"] = java_options
+    cluster.start_nodes("a1")
     time.sleep(30)
     require(cluster.wait_until_healthy(10), "the cluster is not healthy before the backup")
     if is_control:

@@ -5,6 +5,7 @@ import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.HeapBudget;
 import io.tieline.runtime.wire.WireReader;
@@ -16,6 +17,12 @@ import java.util.Map;
  * leave too little of its heap. Running out of memory would also stop the partitions that it has.
  */
 final class SeedHeapCheck {
+  /**
+   * A node that hosts a second site needs room for the traffic of both, as in {@code HeapCheck}.
+   * The factor is lower than there, because measured tables include their spare capacity and ids.
+   */
+  private static final int HOST_HEAP_BYTES_PER_TABLE_BYTE = 4;
+
   private final EventLoop loop;
   private final PartitionHost partitions;
   private final String nodeName;
@@ -44,7 +51,14 @@ final class SeedHeapCheck {
             ? measureTableBytes(seed, checkpoint)
             : statedBytes);
     long totalBytes = tableBytesByPartition.values().stream().mapToLong(Long::longValue).sum();
-    long requiredHeapBytes = Math.ceilDiv(100 * totalBytes, HeapBudget.TARGET_OCCUPANCY_PERCENT);
+    // Any other node may have the heap that the partitions ran with, and endangers no other site.
+    boolean hostsOtherSite =
+        tableBytesByPartition.keySet().stream()
+            .anyMatch(id -> PartitionInfo.getSiteIndex(id) != seed.getSiteIndex());
+    long requiredHeapBytes =
+        hostsOtherSite
+            ? HOST_HEAP_BYTES_PER_TABLE_BYTE * totalBytes
+            : Math.ceilDiv(100 * totalBytes, HeapBudget.TARGET_OCCUPANCY_PERCENT);
     if (requiredHeapBytes > loop.getMaxHeapBytes()) {
       throw new AdminException(
           "the partitions of node "

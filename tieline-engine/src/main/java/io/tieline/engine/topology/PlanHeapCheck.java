@@ -2,6 +2,7 @@ package io.tieline.engine.topology;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.operation.HeapCheck;
+import io.tieline.engine.catalog.operation.HeapCheck.ActorCounts;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.ViewEntry;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies {@link HeapCheck} to the nodes that gain sources in a topology change. */
 final class PlanHeapCheck {
@@ -39,45 +41,57 @@ final class PlanHeapCheck {
       return CompletableFuture.completedFuture(true);
     }
     return admin
-        .computeInBackground(() -> countSourcesOfGainingNodes(plan))
+        .computeInBackground(() -> countActorsOfGainingNodes(plan))
         .thenCompose(countsByNode -> checkNodes(admin, plan.base().map(), countsByNode));
   }
 
   private static CompletableFuture<?> checkNodes(
-      AdminClient admin, ClusterMap map, Map<String, Long> sourceCountsByNode) {
+      AdminClient admin, ClusterMap map, Map<String, ActorCounts> countsByNode) {
     List<NodeInfo> nodes =
-        map.listNodes().stream()
-            .filter(node -> sourceCountsByNode.containsKey(node.name()))
-            .toList();
+        map.listNodes().stream().filter(node -> countsByNode.containsKey(node.name())).toList();
     return AdminClient.collectResults(nodes, node -> admin.getStatus(node.endpoint()))
         .thenAccept(statuses -> {
           for (NodeStatus status : statuses) {
-            HeapCheck.checkSourceCount(
+            HeapCheck.checkActorCounts(
                 status,
-                sourceCountsByNode.getOrDefault(status.node().name(), 0L),
+                countsByNode.getOrDefault(status.node().name(), ActorCounts.NONE),
                 map.getSettings());
           }
         });
   }
 
-  private static Map<String, Long> countSourcesOfGainingNodes(TopologyPlan plan) {
+  private static Map<String, ActorCounts> countActorsOfGainingNodes(TopologyPlan plan) {
     Map<String, Long> gainsByNode = new HashMap<>();
-    Map<String, Long> countsByNode = new HashMap<>();
+    Map<String, ActorCounts> countsByNode = new HashMap<>();
     plan.base()
         .partitions()
         .forEach((id, part) -> {
           PartitionInfo partition = plan.base().map().findPartition(id);
           PartitionEdit edit = plan.edits().get(id);
           long gain = edit == null ? 0 : countGainedSources(part.topology(), edit);
+          ActorCounts counts =
+              new ActorCounts(
+                  part.topology().sourceCount() + gain, countViews(part.topology(), edit));
           for (String name : partition == null ? List.<String>of() : partition.replicas()) {
             gainsByNode.merge(name, gain, Long::sum);
-            countsByNode.merge(name, part.topology().sourceCount() + gain, Long::sum);
+            countsByNode.merge(name, counts, ActorCounts::addCounts);
           }
         });
     countsByNode
         .keySet()
         .removeIf(name -> gainsByNode.getOrDefault(name, 0L) < MIN_GAINED_SOURCE_COUNT);
     return countsByNode;
+  }
+
+  /** An edit in place lists only some views. Those that it removes still count. */
+  private static long countViews(PartitionTopology base, @Nullable PartitionEdit edit) {
+    boolean replacesViews = edit != null && !edit.inPlace() && !edit.keepsLinks();
+    return Stream.concat(
+            replacesViews ? Stream.empty() : base.views().stream(),
+            edit == null ? Stream.empty() : edit.views().stream())
+        .map(ViewEntry::address)
+        .distinct()
+        .count();
   }
 
   /** Returns a lower bound on the net gain, since the departures include views. */

@@ -1,6 +1,5 @@
 package io.tieline.testkit.history;
 
-import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.protocol.ingest.EventResult.DUPLICATE;
 import static io.tieline.protocol.ingest.EventResult.EXPIRED;
@@ -20,6 +19,7 @@ import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.store.Segment;
 import io.tieline.testkit.history.HistoryFixture.Reading;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.lang.reflect.Field;
 import java.util.ArrayList;

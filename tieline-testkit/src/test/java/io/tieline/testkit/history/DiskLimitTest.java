@@ -1,12 +1,12 @@
 package io.tieline.testkit.history;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tieline.engine.catalog.operation.MembershipEditor;
 import static io.tieline.engine.history.ReadingLookup.Fact.DELETED;
 import static io.tieline.testkit.history.HistoryFixture.SECOND;
 import static io.tieline.testkit.history.HistoryFixture.getFiles;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.store.Segment;
 import io.tieline.testkit.history.HistoryFixture.Reading;

@@ -2,7 +2,6 @@ package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.engine.partition.replica.PartitionState;
@@ -23,7 +22,6 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.runtime.wire.WireReader;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -242,7 +240,7 @@ final class BackupTest {
             .mapToLong(CheckpointInfo::tableBytes)
             .sum();
     original.listNodes("a").forEach(SimulatedNode::losePower);
-    original.getWorld().setMaxHeapBytes(tableBytes * 5 / 4);
+    original.getWorld().setMaxHeapBytes(tableBytes * 3);
     SiteTakeover takeover =
         new SiteTakeover(
             original.createAdminClient("c", 3_000 * MS), original.getNewestMap("c"), "a", backup);

@@ -13,17 +13,19 @@ import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class HeapCheckTest {
   /** Fits 5,000 meters, and not 10,000. */
-  private static final long HEAP_BYTES = 2 << 20;
+  private static final long HEAP_BYTES = 8 << 20;
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster =
@@ -38,10 +40,10 @@ final class HeapCheckTest {
   void initRefusesATopologyAboveTheHeapAndAcceptsItWithTheNamedHeap() {
     assertThatThrownBy(() -> initializeCluster(10_000))
         .hasMessageContaining("node a-1 would hold 10000 sources")
-        .hasMessageContaining("at least 3 MiB");
+        .hasMessageContaining("at least 11 MiB");
     assertThat(cluster.getNode("a-1").getNode().getDirectory().getMap()).isNull();
 
-    world.setMaxHeapBytes(3 << 20);
+    world.setMaxHeapBytes(11 << 20);
     initializeCluster(10_000);
 
     PartitionHost host = cluster.getNode("a-1").getNode().getPartitionHost();
@@ -66,6 +68,40 @@ final class HeapCheckTest {
     // Every meter changes its transformer, and then every meter is replaced.
     applyGraph(buildGraph(5_000, 0, 1));
     applyGraph(buildGraph(5_000, 5_000, 1));
+  }
+
+  @Test
+  void aDeadNodeIsReplacedOnlyOnceTheSpareHasTheHeap() {
+    cluster.addNodes("a", 3);
+    initializeCluster(2_000);
+    ClusterMap map = cluster.getNewestMap("a");
+    String deadName = map.getSites().getFirst().partitions().getFirst().replicas().getLast();
+    BooleanSupplier isReplaced =
+        () ->
+            cluster.getNewestMap("a").getSites().getFirst().partitions().stream()
+                .noneMatch(partition -> partition.replicas().contains(deadName));
+    world.setMaxHeapBytes(1 << 20);
+
+    cluster.getNode(deadName).kill();
+    world.runFor((map.getSettings().replaceAfterMs() + 10_000) * 1_000_000);
+
+    assertThat(isReplaced.getAsBoolean()).isFalse();
+    world.setMaxHeapBytes(HEAP_BYTES);
+    cluster.waitUntil("the node is replaced", 10_000_000_000L, isReplaced);
+  }
+
+  @Test
+  void viewsCountToo() {
+    List<Transformer> transformers =
+        IntStream.range(0, 2_000)
+            .mapToObj(
+                number -> new Transformer("T" + number, "S0", "R0", "a", 0, List.of("M" + number)))
+            .toList();
+    initializeCluster(50);
+
+    assertThatThrownBy(
+            () -> applyGraph(GridGraph.build(new Topology(transformers), List.of("a"), Map.of())))
+        .hasMessageContaining("which need a heap of at least 18 MiB");
   }
 
   private void initializeCluster(int meterCount) {

@@ -1,6 +1,5 @@
 package io.tieline.engine.catalog.balance;
 
-import java.util.stream.Stream;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,20 +132,21 @@ final class MovePlan {
             .filter(replicas -> replicas.containsAll(remaining))
             .flatMap(List::stream)
             .collect(Collectors.toSet());
-    List<String> candidates = usableNodes.stream()
-        .filter(name -> !group.replicas().contains(name) && eligible.test(name))
-        .sorted(
-            Comparator.comparing(observer::isSlow)
-                .thenComparing(name -> !setMembers.contains(name))
-                .thenComparing(this::isUnreliable)
-                .thenComparingDouble(name ->
-                    getLoad(replicaLoads, name)
-                        + newPeerCost
-                            * remaining.stream()
-                                .filter(
-                                    other -> !peers.getOrDefault(name, Set.of()).contains(other))
-                                .count()))
-        .toList();
+    List<String> candidates =
+        usableNodes.stream()
+            .filter(name -> !group.replicas().contains(name) && eligible.test(name))
+            .sorted(
+                Comparator.comparing(observer::isSlow)
+                    .thenComparing(name -> !setMembers.contains(name))
+                    .thenComparing(this::isUnreliable)
+                    .thenComparingDouble(name ->
+                        getLoad(replicaLoads, name)
+                            + newPeerCost
+                                * remaining.stream()
+                                    .filter(other ->
+                                        !peers.getOrDefault(name, Set.of()).contains(other))
+                                    .count()))
+            .toList();
     boolean draining =
         group.replicas().stream()
             .anyMatch(name -> drainingNodes.contains(name) && !remaining.contains(name));

@@ -1,7 +1,7 @@
 package io.tieline.engine.catalog.balance;
 
-import io.tieline.protocol.admin.AdminClient;
 import io.tieline.engine.catalog.directory.NodeDirectory;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
@@ -85,7 +85,7 @@ public final class SiteController {
   private final Catalog catalog;
   private final StatusCollector collector;
   private final SuccessorAssigner successorAssigner;
-  private final HistoryQuotaGuard quotaGuard;
+  private final CapacityGuard capacityGuard;
   private final Timer timer;
   private final Map<Integer, Transfer> lastTransfers = new HashMap<>();
   private final SplitPolicy splitPolicy;
@@ -106,7 +106,7 @@ public final class SiteController {
     this.replication = replication;
     this.catalog = catalog;
     collector = new StatusCollector(loop, server, control, directory);
-    quotaGuard = new HistoryQuotaGuard(new AdminClient(loop, control, 0));
+    capacityGuard = new CapacityGuard(new AdminClient(loop, control, 0));
     successorAssigner = new SuccessorAssigner(directory, server, control, replication);
     server.register(RECONCILE_METHOD, Role.NODE, this::handleReconcile);
     server.register(
@@ -162,8 +162,8 @@ public final class SiteController {
     }
     termObserver.getCpuShortages().forEach(this::markSlow);
     successorAssigner.assignSuccessors(site, termObserver);
-    quotaGuard.startRound(Objects.requireNonNull(directory.getMap()), site, termObserver);
-    List<MovePlanner.Move> moves = new MovePlanner(site, termObserver, quotaGuard).planMoves();
+    capacityGuard.startRound(Objects.requireNonNull(directory.getMap()), site, termObserver);
+    List<MovePlanner.Move> moves = new MovePlanner(site, termObserver, capacityGuard).planMoves();
     long featureLevel =
         Math.max(site.settings().featureLevel(), termObserver.getCommonFeatureLevel(site));
     List<NodeInfo> nodes = termObserver.listConfiguredNodes(site);

@@ -170,6 +170,16 @@ final class SiteObserver {
     return owners.get(groupId);
   }
 
+  /** Returns the node's status of the latest round. */
+  @Nullable NodeStatus findStatus(String nodeName) {
+    return statuses.get(nodeName);
+  }
+
+  /** Returns the number of sources that the group's owner has last reported. */
+  long getSourceCount(int groupId) {
+    return sourceCounts.getOrDefault(groupId, 0L);
+  }
+
   /** Records that balancing has moved the group's owner in this round. */
   void recordOwnerMove(int groupId) {
     ownerMoveTimesNs.put(groupId, roundTimeNs);

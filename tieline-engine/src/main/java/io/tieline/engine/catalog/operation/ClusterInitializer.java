@@ -2,6 +2,7 @@ package io.tieline.engine.catalog.operation;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
+import io.tieline.engine.catalog.operation.HeapCheck.ActorCounts;
 import io.tieline.engine.catalog.placement.Placement;
 import io.tieline.engine.catalog.placement.PlacementPlanner;
 import io.tieline.engine.partition.TopologyCommands;
@@ -157,23 +158,23 @@ public final class ClusterInitializer {
 
   /** Returns {@code statuses}. A loaded site may have changed since, and gets no sources. */
   private List<NodeStatus> checkHeaps(List<NodeStatus> statuses) {
-    Map<String, Long> sourceCountsByNode = new HashMap<>();
+    Map<String, ActorCounts> countsByNode = new HashMap<>();
     for (SiteMap site : placement.sites()) {
       for (PartitionInfo partition : site.partitions()) {
-        long sourceCount =
-            placement.viewsByPartition().getOrDefault(partition.id(), List.of()).stream()
-                .mapToLong(view -> view.sourceIds().size())
-                .sum();
+        var views = placement.viewsByPartition().getOrDefault(partition.id(), List.of());
+        ActorCounts counts =
+            new ActorCounts(
+                views.stream().mapToLong(view -> view.sourceIds().size()).sum(), views.size());
         partition
             .replicas()
-            .forEach(name -> sourceCountsByNode.merge(name, sourceCount, Long::sum));
+            .forEach(name -> countsByNode.merge(name, counts, ActorCounts::addCounts));
       }
     }
     for (NodeStatus status : statuses) {
       if (!status.siteLoaded()) {
-        HeapCheck.checkSourceCount(
+        HeapCheck.checkActorCounts(
             status,
-            sourceCountsByNode.getOrDefault(status.node().name(), 0L),
+            countsByNode.getOrDefault(status.node().name(), ActorCounts.NONE),
             definition.settings());
       }
     }

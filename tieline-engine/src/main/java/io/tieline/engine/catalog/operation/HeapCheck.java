@@ -3,42 +3,51 @@ package io.tieline.engine.catalog.operation;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterSettings;
-import io.tieline.runtime.HeapBudget;
 
 /**
- * Refuses more sources than a node's heap can hold. The estimate is a lower bound on the tables
- * that a restore measures against the same limit; see journal/bugs/topology-exhausts-heap.md.
+ * Refuses more actors than a node's heap can hold under traffic. The limit keeps their state near
+ * 40% of the heap, which leaves the lowest ceiling of the {@link io.tieline.runtime.HeapBudget}
+ * free; journal/bugs/topology-exhausts-heap.md has the measurements.
  */
 public final class HeapCheck {
-  /** Views, recent readings and checkpoints make a node with traffic need this multiple. */
-  private static final int RECOMMENDED_FACTOR = 3;
+  /** Indexes, recent readings and checkpoints more than double a source's rows in the tables. */
+  private static final int HEAP_BYTES_PER_TABLE_BYTE = 6;
 
+  private static final int HEAP_BYTES_PER_VIEW = 8 << 10;
   private static final long MEBIBYTE = 1 << 20;
+
+  /** The actors of a node's replicas. */
+  public record ActorCounts(long sourceCount, long viewCount) {
+    public static final ActorCounts NONE = new ActorCounts(0, 0);
+
+    public ActorCounts addCounts(ActorCounts other) {
+      return new ActorCounts(sourceCount + other.sourceCount, viewCount + other.viewCount);
+    }
+  }
 
   private HeapCheck() {}
 
-  /** Throws {@link IllegalArgumentException} if {@code sourceCount} sources do not fit the node. */
-  public static void checkSourceCount(
-      NodeStatus status, long sourceCount, ClusterSettings settings) {
-    long requiredBytes =
-        100
-            * sourceCount
+  /** Returns the least maximum heap of a node with {@code counts}. */
+  public static long computeRequiredBytes(ActorCounts counts, ClusterSettings settings) {
+    return HEAP_BYTES_PER_TABLE_BYTE
+            * counts.sourceCount()
             * SourceTable.computeMinSourceBytes(settings.schemas())
-            / HeapBudget.TARGET_OCCUPANCY_PERCENT;
+        + HEAP_BYTES_PER_VIEW * counts.viewCount();
+  }
+
+  /** Throws {@link IllegalArgumentException} if the actors do not fit the node. */
+  public static void checkActorCounts(
+      NodeStatus status, ActorCounts counts, ClusterSettings settings) {
+    long requiredBytes = computeRequiredBytes(counts, settings);
     if (requiredBytes > status.maxHeapBytes()) {
       throw new IllegalArgumentException(
-          "node "
-              + status.node().name()
-              + " would hold "
-              + sourceCount
-              + " sources, which need a heap of at least "
-              + Math.ceilDiv(requiredBytes, MEBIBYTE)
-              + " MiB, and about "
-              + Math.ceilDiv(RECOMMENDED_FACTOR * requiredBytes, MEBIBYTE)
-              + " MiB with traffic, but its heap has "
-              + status.maxHeapBytes() / MEBIBYTE
-              + " MiB. The topology was not applied; restart the node with a larger -Xmx in"
-              + " TIELINE_JAVA_OPTIONS, or add nodes");
+          "node %s would hold %d sources and %d views, which need a heap of at least %d MiB, but its heap has %d MiB. The topology was not applied; restart the node with a larger -Xmx in TIELINE_JAVA_OPTIONS, or add nodes"
+              .formatted(
+                  status.node().name(),
+                  counts.sourceCount(),
+                  counts.viewCount(),
+                  Math.ceilDiv(requiredBytes, MEBIBYTE),
+                  status.maxHeapBytes() / MEBIBYTE));
     }
   }
 }

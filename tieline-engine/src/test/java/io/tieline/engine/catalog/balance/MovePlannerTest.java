@@ -101,7 +101,9 @@ class MovePlannerTest {
         statuses.remove("a");
       }
       observer.recordRound(site, statuses, second * SECOND);
-      assertThat(new MovePlanner(site, observer, (_, _) -> true).planMoves()).as("second %d", second).isEmpty();
+      assertThat(new MovePlanner(site, observer, (_, _) -> true).planMoves())
+          .as("second %d", second)
+          .isEmpty();
     }
   }
 

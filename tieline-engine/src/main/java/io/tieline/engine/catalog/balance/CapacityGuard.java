@@ -1,8 +1,11 @@
 package io.tieline.engine.catalog.balance;
 
+import io.tieline.engine.catalog.operation.HeapCheck;
 import io.tieline.engine.history.HistoryCapacity;
 import io.tieline.engine.history.ReplicaMoveForecast;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -17,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a move of a replica after which a majority of some partition's replicas would exceed
- * their quotas. An outage of a few seconds would otherwise expire history for good.
+ * their quotas, or the receiver's sources would exceed its heap. An outage of a few seconds would
+ * otherwise expire history for good, or stop one node after another.
  *
  * <p>The nodes' capacities are read only while a move is likely. A move without recent ones waits
  * for the next round.
  */
-final class HistoryQuotaGuard implements ReplicaMoveGuard {
+final class CapacityGuard implements ReplicaMoveGuard {
   private static final long REFRESH_INTERVAL_NS = 3_000_000_000L;
   private static final long MAX_REPORT_AGE_NS = 10_000_000_000L;
   private static final long WARNING_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
@@ -31,13 +35,18 @@ final class HistoryQuotaGuard implements ReplicaMoveGuard {
 
   private final AdminClient admin;
   private final Map<String, Report> reportsByNode = new HashMap<>();
+
+  /** The sources of this site's partitions, after the moves of this round. */
+  private final Map<String, Long> sourceCountsByNode = new HashMap<>();
+
   private List<NodeInfo> nodes = List.of();
+  private SiteObserver observer = new SiteObserver(0);
   private @Nullable ClusterMap map;
   private @Nullable ReplicaMoveForecast forecast;
   private long nextRefreshNs = Long.MIN_VALUE;
   private long nextWarningNs = Long.MIN_VALUE;
 
-  HistoryQuotaGuard(AdminClient admin) {
+  CapacityGuard(AdminClient admin) {
     this.admin = admin;
   }
 
@@ -45,6 +54,10 @@ final class HistoryQuotaGuard implements ReplicaMoveGuard {
     map = newMap.withSite(site);
     nodes = site.nodes();
     forecast = null;
+    this.observer = observer;
+    sourceCountsByNode.clear();
+    site.partitions()
+        .forEach(partition -> partition.replicas().forEach(name -> addSources(name, partition)));
     reportsByNode.keySet().removeIf(name -> site.findNodeIndex(name) < 0);
     // The replacement of a node that has just failed then waits for nothing.
     if (site.partitions().stream()
@@ -63,17 +76,44 @@ final class HistoryQuotaGuard implements ReplicaMoveGuard {
     if (!(reportsByNode.get(target) instanceof Report report && isRecent(report))) {
       return false;
     }
-    if (!getForecast().expiresHistory(moved, target)) {
-      return true;
+    if (getForecast().expiresHistory(moved, target)) {
+      return refuseMove(
+          moved, target, "expire stored history; raise max_history_bytes, free disk space");
     }
+    return fitsHeap(moved, target) || refuseMove(moved, target, "exceed its heap; raise -Xmx");
+  }
+
+  private boolean fitsHeap(PartitionInfo moved, String target) {
+    NodeStatus status = observer.findStatus(target);
+    if (status == null) {
+      return false;
+    }
+    long otherSiteCount =
+        status.replicas().stream()
+            .filter(replica ->
+                PartitionInfo.getSiteIndex(replica.groupId())
+                    != PartitionInfo.getSiteIndex(moved.id()))
+            .mapToLong(ReplicaStatus::sourceCount)
+            .sum();
+    long sourceCount =
+        otherSiteCount
+            + sourceCountsByNode.getOrDefault(target, 0L)
+            + observer.getSourceCount(moved.id());
+    return HeapCheck.computeRequiredBytes(
+            new HeapCheck.ActorCounts(sourceCount, 0), Objects.requireNonNull(map).getSettings())
+        <= status.maxHeapBytes();
+  }
+
+  /** Returns false, and logs {@code problem} at a limited rate. */
+  private boolean refuseMove(PartitionInfo moved, String target, String problem) {
     if (admin.getLoop().getNowNs() >= nextWarningNs) {
       nextWarningNs = admin.getLoop().getNowNs() + WARNING_INTERVAL_NS;
       admin
           .getLoop()
           .getLog()
           .logWarning(
-              "node %s gets no replica of partition %d, because that would expire stored history; raise max_history_bytes, free disk space, or add nodes"
-                  .formatted(target, moved.id()));
+              "node %s gets no replica of partition %d, because that would %s, or add nodes"
+                  .formatted(target, moved.id(), problem));
     }
     return false;
   }
@@ -81,6 +121,11 @@ final class HistoryQuotaGuard implements ReplicaMoveGuard {
   @Override
   public void recordMove(PartitionInfo moved, String target) {
     getForecast().addMove(moved, target);
+    addSources(target, moved);
+  }
+
+  private void addSources(String nodeName, PartitionInfo partition) {
+    sourceCountsByNode.merge(nodeName, observer.getSourceCount(partition.id()), Long::sum);
   }
 
   private boolean isRecent(Report report) {
