@@ -118,6 +118,36 @@ final class ColumnDecoder {
     }
   }
 
+  /**
+   * Passes the bounds of the values of {@code block} to {@link RowSelector#skipRows}, and returns
+   * its result. Returns false if a value is absent, or relative to its timestamp.
+   */
+  boolean skipBlock(int block, RowSelector selector, long[] buffer) {
+    int rowCount = blockStarts[block + 1] - blockStarts[block];
+    if (flags == PageFormat.CONSTANT) {
+      return selector.skipRows(rowCount, scale, scale);
+    }
+    groups = groups == null ? readHeader() : groups;
+    if ((flags & PageFormat.RELATIVE) != 0
+        || (presences != null && presences.blocks().get(block) != PageFormat.ALL_PRESENT)) {
+      return false;
+    }
+    skipBlocks(block);
+    int index =
+        decodeGroups(
+            groups, valueCount - (firstValues == null ? 0 : firstValueCount), rowCount, buffer);
+    long differenceMask = firstValues == null ? 0 : -1;
+    long value = firstValues == null ? buffer[index++] : firstValues.get(firstValueCount);
+    long minimum = value * scale;
+    long maximum = minimum;
+    for (int end = index + rowCount - 1; index < end; index++) {
+      value = (value & differenceMask) + buffer[index];
+      minimum = Math.min(minimum, value * scale);
+      maximum = Math.max(maximum, value * scale);
+    }
+    return selector.skipRows(rowCount, minimum, maximum);
+  }
+
   /** Decodes a column without absent values. Short blocks would mispredict a branch per block. */
   private void decodePage(PackedArray[] arrays, Rows output, int firstRow, long[] buffer) {
     int rowCount = blockStarts[blockStarts.length - 1];

@@ -81,9 +81,24 @@ final class PageDecoder {
         limit = middle;
       }
     }
-    if (startBlock < blockCount && getSeries(startBlock) == series) {
+    if (startBlock < blockCount && getSeries(startBlock) == series && !skipBlock(startBlock, selector)) {
       decodeBlock(startBlock, selector, columnMask, output);
     }
+  }
+
+  private boolean skipBlock(int block, RowSelector selector) {
+    ColumnDecoder sequences = keyColumns.getLast();
+    return selector.usesSequenceBounds()
+        && sequences.getColumn() == Rows.SEQUENCE
+        && sequences.skipBlock(
+            block, selector, prepareBuffer(blockStarts[block + 1] - blockStarts[block]));
+  }
+
+  private long[] prepareBuffer(int rowCount) {
+    if (buffer.length < rowCount + 2 * PageFormat.GROUP_LENGTH) {
+      buffer = new long[rowCount + 2 * PageFormat.GROUP_LENGTH];
+    }
+    return buffer;
   }
 
   private long getSeries(int block) {
@@ -126,9 +141,7 @@ final class PageDecoder {
         output.setSeries(row, series);
       }
     }
-    if (buffer.length < rowCount + 2 * PageFormat.GROUP_LENGTH) {
-      buffer = new long[rowCount + 2 * PageFormat.GROUP_LENGTH];
-    }
+    prepareBuffer(rowCount);
     decodeColumns(keyColumns, startBlock, endBlock, SegmentReader.ALL_COLUMNS, output, firstRow);
     return firstRow;
   }

@@ -139,6 +139,7 @@ final class HistoryReader {
       this.lookup = lookup;
       this.callback = callback;
       lookup.setFastClockCheck(state.fastClocks.shareSeries());
+      lookup.setSlowClocks(state.slowClocks, service.loop.getWallClockMs());
       lookup.setRecoverableIds(recoverableIds);
       lookup.setTakeoverBounds(state.takeoverBounds);
       search =

@@ -2,6 +2,8 @@ package io.tieline.engine.history;
 
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import io.tieline.store.TimeRanges;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,12 +13,15 @@ import java.util.List;
  * recent readings themselves.
  */
 public final class HistoryReference {
-  public static final HistoryReference EMPTY = new HistoryReference(List.of(), false, false);
+  public static final HistoryReference EMPTY = new HistoryReference(List.of(), false, false, null);
 
   static final long NONE_INCLUDED_MS = -1;
 
   private static final int HAS_FAST_CLOCK = 1;
   private static final int HAS_RESENDS = 2;
+  private static final int HAS_SLOW_PERIODS = 4;
+  private static final TimeRanges ALL_TIMES =
+      new TimeRanges(List.of(new TimeRanges.Range(0, Long.MAX_VALUE)));
 
   record Part(RemoteRange range, long series, KeyBounds bounds) {}
 
@@ -33,16 +38,22 @@ public final class HistoryReference {
 
   final MovedBatch readings;
 
-  HistoryReference(List<Part> parts, boolean hasFastClock, boolean hasResends) {
-    this(parts, hasFastClock, hasResends, NONE_INCLUDED_MS, MovedBatch.EMPTY);
-  }
+  /** Null in disk format 4, and for {@link #EMPTY}. */
+  private final @Nullable TimeRanges slowPeriods;
 
   HistoryReference(
+      List<Part> parts, boolean hasFastClock, boolean hasResends, @Nullable TimeRanges slowPeriods) {
+    this(parts, hasFastClock, hasResends, slowPeriods, NONE_INCLUDED_MS, MovedBatch.EMPTY);
+  }
+
+  private HistoryReference(
       List<Part> parts,
       boolean hasFastClock,
       boolean hasResends,
+      @Nullable TimeRanges slowPeriods,
       long includedAfterMs,
       MovedBatch readings) {
+    this.slowPeriods = slowPeriods;
     this.hasFastClock = hasFastClock;
     this.hasResends = hasResends;
     this.parts = parts;
@@ -52,6 +63,11 @@ public final class HistoryReference {
 
   public boolean isEmpty() {
     return parts.isEmpty() && includedAfterMs == NONE_INCLUDED_MS;
+  }
+
+  /** See {@link SlowClocks}. */
+  TimeRanges getSlowPeriods() {
+    return slowPeriods != null ? slowPeriods : isEmpty() ? TimeRanges.EMPTY : ALL_TIMES;
   }
 
   /**
@@ -71,7 +87,7 @@ public final class HistoryReference {
             own.series(),
             own.bounds()));
     merged.addAll(parts);
-    return new HistoryReference(merged, hasFastClock, hasResends, includedAfterMs, readings);
+    return new HistoryReference(merged, hasFastClock || earlier.hasFastClock, hasResends, getSlowPeriods().withRanges(earlier.getSlowPeriods()), includedAfterMs, readings);
   }
 
   /**
@@ -83,12 +99,12 @@ public final class HistoryReference {
   }
 
   HistoryReference withoutReadings() {
-    return new HistoryReference(parts, hasFastClock, hasResends, includedAfterMs, MovedBatch.EMPTY);
+    return new HistoryReference(parts, hasFastClock, hasResends, slowPeriods, includedAfterMs, MovedBatch.EMPTY);
   }
 
   /** Returns a reference to {@code newParts}, which have all readings but {@code newReadings}. */
   HistoryReference withReadings(List<Part> newParts, long afterMs, MovedBatch newReadings) {
-    return new HistoryReference(newParts, hasFastClock, hasResends, afterMs, newReadings);
+    return new HistoryReference(newParts, hasFastClock, hasResends, slowPeriods, afterMs, newReadings);
   }
 
   public WireWriter write(WireWriter output) {
@@ -98,9 +114,11 @@ public final class HistoryReference {
             (writer, part) ->
                 part.bounds()
                     .write(MovedSeries.writeSeries(part.range().write(writer), part.series())))
-        .writeByte((hasFastClock ? HAS_FAST_CLOCK : 0) | (hasResends ? HAS_RESENDS : 0))
-        .writeSignedVarLong(includedAfterMs);
-    return readings.write(output);
+        .writeByte((hasFastClock ? HAS_FAST_CLOCK : 0) | (hasResends ? HAS_RESENDS : 0) | (slowPeriods == null ? 0 : HAS_SLOW_PERIODS));
+    if (slowPeriods != null) {
+      slowPeriods.write(output);
+    }
+    return readings.write(output.writeSignedVarLong(includedAfterMs));
   }
 
   public static HistoryReference read(WireReader input) {
@@ -113,6 +131,7 @@ public final class HistoryReference {
         parts,
         (flags & HAS_FAST_CLOCK) != 0,
         (flags & HAS_RESENDS) != 0,
+        (flags & HAS_SLOW_PERIODS) == 0 ? null : TimeRanges.read(input),
         input.readSignedVarLong(),
         MovedBatch.read(input));
   }

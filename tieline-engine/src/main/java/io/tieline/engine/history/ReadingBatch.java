@@ -63,23 +63,33 @@ final class ReadingBatch implements UnsealedBatch {
   }
 
   /**
-   * Adds the sources whose timestamps are far ahead. The batch's header usually shows that there is
-   * none.
+   * Adds the sources whose timestamps are far ahead or far behind. The batch's header usually shows
+   * that there is none.
    */
-  void findFastClocks(FastClocks fastClocks) {
+  void findWrongClocks(FastClocks fastClocks, SlowClocks slowClocks, long expiredBeforeMs) {
     EventBatchReader reader = DECODER.get().reader().openBatch(ByteBuffer.wrap(bytes));
-    long limitMs = savedMs + FastClocks.MAX_LEAD_MS;
+    long fromMs = savedMs - SlowClocks.MAX_LAG_MS;
+    long toMs = savedMs + FastClocks.MAX_LEAD_MS;
+    BitSet slowHandles = null;
     EventStage stage = DECODER.get().stage();
     stage.openBatch(reader);
     for (int start = 0;
-        start < eventCount && reader.mayHaveTimestampAbove(limitMs);
+        start < eventCount && reader.mayHaveTimestampOutside(fromMs, toMs);
         start += EventStage.CAPACITY) {
       stage.selectEvents(start, EventStage.CAPACITY);
       stage.decodeColumns(EventStage.TIMESTAMPS, EventStage.TIMESTAMPS + EventStage.CAPACITY);
       for (int index = 0; index < stage.getCount(); index++) {
-        if (stage.values[EventStage.TIMESTAMPS + index] > limitMs
-            && !refusedEvents.get(start + index)) {
-          fastClocks.addHandle((int) stage.getValue(EventStage.HANDLES, index));
+        long timestampMs = stage.values[EventStage.TIMESTAMPS + index];
+        if ((timestampMs >= fromMs && timestampMs <= toMs) || refusedEvents.get(start + index)) {
+          continue;
+        }
+        int handle = (int) stage.getValue(EventStage.HANDLES, index);
+        if (timestampMs > toMs) {
+          fastClocks.addHandle(handle);
+        } else {
+          slowHandles =
+              slowHandles == null ? slowClocks.openPeriod(savedMs, expiredBeforeMs) : slowHandles;
+          slowHandles.set(handle);
         }
       }
     }

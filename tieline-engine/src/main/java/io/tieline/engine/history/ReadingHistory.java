@@ -35,6 +35,7 @@ public final class ReadingHistory {
   final FreezeIds freezeIds = new FreezeIds();
   final SealLog seals = new SealLog();
   final FastClocks fastClocks = new FastClocks();
+  final SlowClocks slowClocks = new SlowClocks();
   TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
 
   /** The log index of the last applied {@link ImportProgress}. It is not part of a snapshot. */
@@ -73,16 +74,18 @@ public final class ReadingHistory {
 
   /** Call this when sources that will be exported have stopped accepting events. */
   public void recordFreeze(long wallClockMs) {
+    freezeIds.addFreeze(getLastBatch(), wallClockMs, findMaxSavedMs());
+  }
+
+  private long findMaxSavedMs() {
     // A pending import can still bring rows with the saved times of another site's clock.
-    long maxSavedMs =
-        Stream.of(
-                catalog.listPrimarySegments().stream().mapToLong(Segment::maxSavedMs),
-                listBatches().stream().mapToLong(UnsealedBatch::getSavedMs),
-                imports.listImports().stream().mapToLong(pending -> pending.range.throughMs()))
-            .flatMapToLong(times -> times)
-            .max()
-            .orElse(0);
-    freezeIds.addFreeze(getLastBatch(), wallClockMs, maxSavedMs);
+    return Stream.of(
+            catalog.listPrimarySegments().stream().mapToLong(Segment::maxSavedMs),
+            listBatches().stream().mapToLong(UnsealedBatch::getSavedMs),
+            imports.listImports().stream().mapToLong(pending -> pending.range.throughMs()))
+        .flatMapToLong(times -> times)
+        .max()
+        .orElse(0);
   }
 
   /** Returns where the readings of a frozen source of this partition, {@code partitionId}, are. */
@@ -95,7 +98,7 @@ public final class ReadingHistory {
             getSeries(handle),
             bounds));
     return new HistoryReference(
-        parts, fastClocks.containsHandle(handle), resentHandles.get(handle));
+        parts, fastClocks.containsHandle(handle), resentHandles.get(handle), slowClocks.exportSource(handle));
   }
 
   /**
@@ -161,6 +164,9 @@ public final class ReadingHistory {
     if (reference.hasFastClock) {
       fastClocks.addHandle(handle);
     }
+    for (TimeRanges.Range period : reference.getSlowPeriods().ranges()) {
+      slowClocks.openPeriod(period, catalog.expiredBeforeMs()).set(handle);
+    }
   }
 
   /** Applies an entry of {@link PartitionHistory.Host#proposeImportProgress}. */
@@ -200,7 +206,7 @@ public final class ReadingHistory {
     ReadingBatch batch = ReadingBatch.create(incarnations, batchBytes, wallClockMs, results);
     lastLoggedBatch = batch;
     if (batch != null) {
-      batch.findFastClocks(fastClocks);
+      batch.findWrongClocks(fastClocks, slowClocks, catalog.expiredBeforeMs());
       if (takeoverBounds.isExpired(wallClockMs)) {
         takeoverBounds = TakeoverBounds.NONE;
       }
@@ -395,6 +401,7 @@ public final class ReadingHistory {
     takeoverBounds.write(output);
     output.writeList(List.copyOf(acknowledgedLostIds), WireWriter::writeLong);
     output.writeVarLong(unappliedReadingCount).writeBytes(resentHandles.toByteArray());
+    slowClocks.writeSnapshot(output);
   }
 
   /**
@@ -426,6 +433,9 @@ public final class ReadingHistory {
     if (formatVersion >= 5) {
       unappliedReadingCount = input.readVarLong();
       resentHandles = BitSet.valueOf(input.readBytes());
+      slowClocks.restoreSnapshot(input);
+    } else {
+      slowClocks.setUnknownThroughMs(findMaxSavedMs());
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tieline.engine.history;
 import io.tieline.store.RowSorter;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
+import io.tieline.store.TimeRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -85,6 +86,10 @@ public final class ReadingLookup {
   private final List<SeriesProbes> seriesList = new ArrayList<>();
   private final Long2ObjectHashMap<SeriesProbes> seriesMap = new Long2ObjectHashMap<>();
   private LongPredicate fastClockCheck = series -> true;
+
+  /** The {@link SlowClocks} periods of the series with an old probe. Others may have any period. */
+  private final Long2ObjectHashMap<List<TimeRanges.Range>> slowPeriods = new Long2ObjectHashMap<>();
+
   private TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
   private Set<Long> recoverableIds = Set.of();
   private boolean searchesAllKeys;
@@ -271,7 +276,8 @@ public final class ReadingLookup {
       firstProbesOfKey[probe] = repeatsKey ? firstProbesOfKey[keyOrder[index - 1]] : probe;
     }
     if (gapSeries.contains(group.series)) {
-      group.gap = new SeriesGap(probes, keyOrder[group.end - 1]);
+      group.gap =
+ new SeriesGap(probes, keyOrder[group.end - 1], slowPeriods.containsKey(group.series));
     }
   }
 
@@ -295,6 +301,18 @@ public final class ReadingLookup {
 
   void setFastClockCheck(LongPredicate check) {
     fastClockCheck = check;
+  }
+
+  /** Copies what it needs from {@code clocks}. */
+  void setSlowClocks(SlowClocks clocks, long nowMs) {
+    slowPeriods.clear();
+    for (int probe = 0; probe < probes.getCount(); probe++) {
+      long series = probes.getSeries(probe);
+      if (getTimestampMs(probe) < nowMs - SlowClocks.MAX_LAG_MS - SeriesGap.MAX_BOUNDED_SPAN_MS
+          && !slowPeriods.containsKey(series)) {
+        slowPeriods.put(series, clocks.listPeriods(ReadingHistory.getHandle(series)));
+      }
+    }
   }
 
   /** Sets the ids of the lost segments that may return. */
@@ -351,28 +369,50 @@ public final class ReadingLookup {
     return mayHaveTimestamps(segment, group.series, getTimestampMs(timeOrder[group.start]), toMs);
   }
 
-  /**
-   * Returns whether {@code segment} may have a reading that is near the gap's first one, or later.
-   */
+  /** Returns whether {@code segment} may have a reading that is near the gap's timestamps. */
   boolean mayBoundGap(long series, SeriesGap gap, Segment segment) {
     return mayHaveTimestamps(
-        segment, series, subtractSkew(gap.getMinTimestampMs()), Long.MAX_VALUE);
+        segment, series, subtractSkew(gap.getMinTimestampMs()), addSkew(gap.getMaxTimestampMs()));
   }
 
   private boolean mayHaveTimestamps(Segment segment, long series, long fromMs, long toMs) {
-    return (!segment.hasSavedTimes()
-            || fromMs <= segment.maxSavedMs() + FastClocks.MAX_LEAD_MS
-            || fastClockCheck.test(series))
-        && segment.timestamps().overlaps(fromMs, toMs);
+    return segment.timestamps().overlaps(fromMs, toMs)
+        && (segment.kind() == Segment.Kind.ROWS
+            ? mayBeSavedWithin(series, fromMs, toMs, segment.minSavedMs(), segment.maxSavedMs())
+            : !segment.hasSavedTimes() || mayBeSavedBy(series, fromMs, segment.maxSavedMs()));
   }
 
   /**
-   * Returns whether a reading near a probe of {@code group} can have been saved as early as {@code
-   * savedMs}.
+   * Returns whether a reading near a probe of {@code group}, or near its gap, can have been saved
+   * from {@code minSavedMs} to {@code maxSavedMs}.
    */
-  boolean mayBeSavedBy(SeriesProbes group, long savedMs) {
-    return subtractSkew(getTimestampMs(timeOrder[group.start])) <= savedMs + FastClocks.MAX_LEAD_MS
-        || fastClockCheck.test(group.series);
+  boolean mayBeSavedWithin(SeriesProbes group, long minSavedMs, long maxSavedMs) {
+    long gapEndMs = group.gap == null ? Long.MIN_VALUE : addSkew(group.gap.getMaxTimestampMs());
+    return mayBeSavedWithin(
+        group.series,
+        subtractSkew(group.minTimestampMs),
+        Math.max(group.maxNearTimestampMs, gapEndMs),
+        minSavedMs,
+        maxSavedMs);
+  }
+
+  private boolean mayBeSavedWithin(
+      long series, long fromMs, long toMs, long minSavedMs, long maxSavedMs) {
+    List<TimeRanges.Range> periods =
+        toMs < minSavedMs - SlowClocks.MAX_LAG_MS ? slowPeriods.get(series) : null;
+    if (periods == null) {
+      return mayBeSavedBy(series, fromMs, maxSavedMs);
+    }
+    for (TimeRanges.Range period : periods) {
+      if (period.fromMs() <= maxSavedMs && period.toMs() >= minSavedMs) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayBeSavedBy(long series, long timestampMs, long savedMs) {
+    return timestampMs <= savedMs + FastClocks.MAX_LEAD_MS || fastClockCheck.test(series);
   }
 
   /** Adds stored readings of the series of {@code group}. */
@@ -435,6 +475,20 @@ public final class ReadingLookup {
             : sequence >= group.minSequence && sequence <= group.maxSequence);
   }
 
+  /**
+   * Adds stored readings whose lowest sequence is {@code minSequence}, and whose highest one is
+   * {@code maxSequence}. Returns false, and adds nothing, if more of them can matter.
+   */
+  boolean addStoredSequences(SeriesProbes group, long minSequence, long maxSequence) {
+    if (minSequence <= group.maxSequence && maxSequence >= group.minSequence) {
+      return false;
+    }
+    if (group.gap != null) {
+      group.gap.addStoredKey(Rows.ABSENT, minSequence);
+    }
+    return true;
+  }
+
   /** Adds what {@code keys} show, and returns whether their segments can show any more. */
   boolean addCachedKeys(SeriesProbes group, SeriesKeys keys) {
     for (int index = group.start; index < group.end; index++) {
@@ -491,6 +545,9 @@ public final class ReadingLookup {
   void addDeletedRanges(SeriesProbes group, Rows rows) {
     for (int row = 0; row < rows.getCount(); row++) {
       DeletedRange range = DeletedRange.decodeRow(rows, row);
+      if (group.gap != null) {
+        group.gap.addDeletedRange(range);
+      }
       for (int index = group.start; index < group.end; index++) {
         if (range.containsReading(probes, timeOrder[index])) {
           addDeletion(timeOrder[index], range.isLost());

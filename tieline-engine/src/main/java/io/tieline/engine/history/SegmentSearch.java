@@ -1,5 +1,6 @@
 package io.tieline.engine.history;
 
+import io.tieline.store.RowSelector;
 import io.tieline.store.RowSource;
 import io.tieline.store.Rows;
 import io.tieline.store.Segment;
@@ -29,6 +30,9 @@ final class SegmentSearch {
   /** The work of reading one series from one segment, in rows. */
   private static final int SERIES_COST = 64;
 
+  /** Finding the bounds of this many sequences costs as much as reading one row. */
+  private static final int SKIPPED_ROWS_PER_COST = 8;
+
   /** A series gets a cache entry after this much work for a reading that is not stored. */
   private static final int MIN_CACHED_COST = 2 * SERIES_COST;
 
@@ -38,8 +42,30 @@ final class SegmentSearch {
     GAPS
   }
 
+  /** Gives the look-up the keys of a series, and selects the rows whose values can matter. */
+  private record KeySelector(ReadingLookup lookup, ReadingLookup.SeriesProbes group)
+      implements RowSelector {
+    @Override
+    public boolean selectRow(long timestampMs, long sequence) {
+      group.searchCost++;
+      return lookup.addStoredKey(group, timestampMs, sequence);
+    }
+
+    @Override
+    public boolean usesSequenceBounds() {
+      return !group.hasTimestampKeys;
+    }
+
+    @Override
+    public boolean skipRows(int rowCount, long minSequence, long maxSequence) {
+      group.searchCost += rowCount / SKIPPED_ROWS_PER_COST;
+      return lookup.addStoredSequences(group, minSequence, maxSequence);
+    }
+  }
+
   private final ReadingLookup lookup;
   private final List<Segment> segments;
+  private final long minSavedMs;
   private final Rows rows = new Rows();
   private final KeyCache.View cache;
 
@@ -56,6 +82,13 @@ final class SegmentSearch {
     this.lookup = lookup;
     segments = catalog.listPrimarySegments();
     segmentIndex = segments.size() - 1;
+    long earliestMs = Long.MAX_VALUE;
+    for (Segment segment : segments) {
+      if (segment.kind() == Segment.Kind.ROWS) {
+        earliestMs = Math.min(earliestMs, segment.minSavedMs());
+      }
+    }
+    minSavedMs = earliestMs;
   }
 
   boolean isComplete() {
@@ -126,12 +159,12 @@ final class SegmentSearch {
 
   private boolean needsSegmentForGap(ReadingLookup.SeriesProbes group, Segment segment) {
     SeriesGap gap = Objects.requireNonNull(group.gap);
-    if (segment.kind() == Segment.Kind.DELETED_RANGES
-        && lookup.mayBoundGap(group.series, gap, segment)) {
-      gap.discardKeys();
+    if (segment.kind() == Segment.Kind.DELETED_RANGES) {
+      // The second pass has read it if it has a probe's timestamp.
+      return lookup.mayBoundGap(group.series, gap, segment)
+          && !lookup.overlapsSegment(group, segment, false);
     }
-    return segment.kind() == Segment.Kind.ROWS
-        && (seeksKeys(group) || lookup.mayBoundGap(group.series, gap, segment))
+    return (seeksKeys(group) || lookup.mayBoundGap(group.series, gap, segment))
         && gap.tryStartSegment()
         // Without the cache, the earlier passes have given the gap every key that they read.
         && (group.cachedKeys != null
@@ -150,13 +183,11 @@ final class SegmentSearch {
   }
 
   private boolean needsSegmentOrOlder(ReadingLookup.SeriesProbes group, Segment segment) {
-    if (pass == Pass.GAPS) {
-      return group.openCount > 0 && group.gap != null && !group.gap.isEmpty();
-    }
     return group.openCount > 0
+        && (pass != Pass.GAPS || (group.gap != null && !group.gap.isEmpty()))
         && (segment.kind() != Segment.Kind.ROWS
             || seeksKeys(group)
-            || lookup.mayBeSavedBy(group, segment.maxSavedMs()));
+            || lookup.mayBeSavedWithin(group, minSavedMs, segment.maxSavedMs()));
   }
 
   private boolean seeksKeys(ReadingLookup.SeriesProbes group) {
@@ -193,13 +224,7 @@ final class SegmentSearch {
     } else if (pass == Pass.GAPS
         || group.cachedKeys == null
         || !readIntoCache(reader, segment, group)) {
-      RowSource source =
-          reader.openSeries(
-              group.series,
-              (timestampMs, sequence) -> {
-                group.searchCost++;
-                return lookup.addStoredKey(group, timestampMs, sequence);
-              });
+      RowSource source = reader.openSeries(group.series, new KeySelector(lookup, group));
       while (group.openCount > 0 && source.readRows(rows.clear())) {
         lookup.addStoredRows(group, rows);
       }

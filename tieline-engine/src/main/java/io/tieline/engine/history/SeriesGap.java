@@ -3,10 +3,13 @@ package io.tieline.engine.history;
 import io.tieline.store.Rows;
 
 /**
- * The keys above one probe that no stored reading of its series has. For sequences that holds only
- * for readings from {@link #getMinTimestampMs} on. It belongs to its {@link ReadingLookup}.
+ * The keys above one probe that no stored reading of its series has. That holds only for
+ * readings from {@link #getMinTimestampMs} to {@link #getMaxTimestampMs}. It belongs to its {@link ReadingLookup}.
  */
 public final class SeriesGap {
+  /** The span of the timestamps of a gap that {@linkplain #isBounded is bounded}. */
+  public static final long MAX_BOUNDED_SPAN_MS = 30 * 86_400_000L;
+
   /** A search gives up after this many segments. */
   private static final int MAX_SEGMENT_COUNT = 48;
 
@@ -14,10 +17,12 @@ public final class SeriesGap {
   private final boolean numbered;
   private final long probeKey;
   private final long minTimestampMs;
+  private final boolean bounded;
   private long endKey = Long.MAX_VALUE;
   private int segmentCount;
 
-  SeriesGap(Rows probes, int probe) {
+  SeriesGap(Rows probes, int probe, boolean bounded) {
+    this.bounded = bounded;
     generation = probes.get(probe, ReadingColumns.GENERATION);
     minTimestampMs = probes.get(probe, ReadingColumns.TIMESTAMP);
     numbered = probes.get(probe, ReadingColumns.SEQUENCE) != Rows.ABSENT;
@@ -27,6 +32,13 @@ public final class SeriesGap {
   void addStoredKey(long timestampMs, long sequence) {
     long key = numbered ? sequence : timestampMs;
     endKey = key > probeKey ? Math.min(endKey, key) : endKey;
+  }
+
+  void addDeletedRange(DeletedRange range) {
+    if (range.maxTimestampMs() >= ReadingLookup.subtractSkew(minTimestampMs)
+        && range.minTimestampMs() <= ReadingLookup.addSkew(getMaxTimestampMs())) {
+      discardKeys();
+    }
   }
 
   /** Counts a segment that may bound the gap, and returns whether to read it. */
@@ -66,5 +78,17 @@ public final class SeriesGap {
 
   public long getMinTimestampMs() {
     return minTimestampMs;
+  }
+
+  /**
+   * Returns whether it has a highest timestamp. That spares the search for an unset clock all the
+   * readings from before its reset.
+   */
+  public boolean isBounded() {
+    return bounded;
+  }
+
+  long getMaxTimestampMs() {
+    return bounded ? minTimestampMs + MAX_BOUNDED_SPAN_MS : Long.MAX_VALUE;
   }
 }

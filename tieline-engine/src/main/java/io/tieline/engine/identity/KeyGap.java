@@ -2,6 +2,7 @@ package io.tieline.engine.identity;
 
 import static io.tieline.api.ActorSchema.NULL;
 
+import io.tieline.engine.history.SeriesGap;
 import java.util.Arrays;
 
 /**
@@ -26,7 +27,10 @@ final class KeyGap {
   private static final int START = 0;
   private static final int END = 1;
 
-  /** An event with a sequence in the gap, but an earlier timestamp than this, may be stored. */
+  /**
+   * An event with a key in the gap, but an earlier timestamp than this, may be stored. A bounded
+   * gap, which is never replicated, has the complement; see {@link SeriesGap#isBounded}.
+   */
   private static final int MIN_TIMESTAMP_MS = 2;
 
   /** The wall-clock time of the last use. */
@@ -96,9 +100,18 @@ final class KeyGap {
   /** Returns the distance from an event's key to the end of the gap; 0 if it is outside. */
   static long findDistanceToEnd(long[] gap, int offset, long sequence, long timestampMs) {
     long key = encodeKey(sequence, timestampMs);
-    return containsKey(gap, offset, key) && timestampMs >= gap[offset + MIN_TIMESTAMP_MS]
-        ? gap[offset + END] - key
-        : 0;
+    long minTimestampMs = gap[offset + MIN_TIMESTAMP_MS];
+    boolean hasTimestamp =
+        minTimestampMs >= 0
+            ? timestampMs >= minTimestampMs
+            : timestampMs >= ~minTimestampMs
+                && timestampMs <= ~minTimestampMs + SeriesGap.MAX_BOUNDED_SPAN_MS;
+    return containsKey(gap, offset, key) && hasTimestamp ? gap[offset + END] - key : 0;
+  }
+
+  /** Returns the argument {@code minTimestampMs} of {@link #openGap} for the result of a search. */
+  static long encodeTimestamps(SeriesGap gap) {
+    return gap.isBounded() ? ~gap.getMinTimestampMs() : gap.getMinTimestampMs();
   }
 
   private static boolean containsKey(long[] gap, int offset, long key) {

@@ -286,6 +286,11 @@ public final class EventBatchReader {
         || Long.compareUnsigned(getMask(getWidth(EventColumns.TIMESTAMP)), limitMs - minimum) > 0;
   }
 
+  /** Returns false if the header alone shows that each timestamp is within the included bounds. */
+  public boolean mayHaveTimestampOutside(long fromMs, long toMs) {
+    return minimums[EventColumns.TIMESTAMP] < fromMs || mayHaveTimestampAbove(toMs);
+  }
+
   private int getWidth(int column) {
     return headers[column] & ~HAS_ABSENT;
   }

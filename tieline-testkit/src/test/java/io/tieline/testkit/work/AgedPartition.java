@@ -33,6 +33,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -74,6 +80,9 @@ final class AgedPartition {
 
   final List<Outage> outages = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
+  private final List<EventResult> results = new ArrayList<>();
+  private @Nullable IngestStream stream;
+  private long lastSequence = FIRST_SEQUENCE;
 
   AgedPartition(SimulatedWorld world, int meterCount, int nodeCount, List<String> otherSites) {
     this.world = world;
@@ -118,8 +127,12 @@ final class AgedPartition {
   }
 
   private ActorGraph getGraph() {
-    return requireNonNull(getOwner().getNode().getPartitionHost().findOwner(partitionId))
-        .getGraph();
+    return getGraph(partitionId);
+  }
+
+  private ActorGraph getGraph(int id) {
+    SimulatedNode owner = requireNonNull(cluster.findOwner(id));
+    return requireNonNull(owner.getNode().getPartitionHost().findOwner(id)).getGraph();
   }
 
   long countStoredBytes(Segment.Kind kind) {
@@ -246,8 +259,8 @@ final class AgedPartition {
         + index * SEGMENT_SPAN_MS / rowsPerSegment;
   }
 
-  static long[] createFields(int meter, long index) {
-    return new long[] {1_000 + (meter * 31L + index * 17) % 64, 230_000, ActorSchema.NULL};
+  private static long[] createFields(int meter, long index) {
+    return new long[] {1_000 + (meter * 31L + index * 17 & 63), 230_000, ActorSchema.NULL};
   }
 
   /**
@@ -288,9 +301,48 @@ final class AgedPartition {
         segments.clear();
       }
     }
+    lastSequence += (long) READING_SEGMENT_COUNT * rowsPerSegment;
     world.runFor(3 * SECOND_NS);
     assertThat(getCatalog().listSegments(Segment.Kind.ROWS)).hasSize(READING_SEGMENT_COUNT);
     return this;
+  }
+
+  /**
+   * Sends a reading of each of the first {@code count} meters, with the fields of the stored one
+   * that has {@code sequence}, and returns the distinct results.
+   */
+  Set<EventResult> sendReadings(int count, long sequence, long timestampMs) {
+    if (stream == null) {
+      SimulatedClient client = cluster.addClient("a");
+      waitUntil("the client has a map", () -> client.getDirectory().getMap() != null);
+      stream = client.getIngestRouter().openStream(0, "", false, (_, result) -> results.add(result));
+    }
+    EventBuffer events = new EventBuffer(3);
+    for (int meter = 0; meter < count; meter++) {
+      long[] fields = createFields(meter, Math.max(0, sequence) - FIRST_SEQUENCE);
+      events.addEvent("M" + meter, 0, sequence, timestampMs, fields, meter);
+    }
+    results.clear();
+    assertThat(stream.offer(events, 0)).isEqualTo(count);
+    cluster.waitUntil("each reading has a result", 120 * SECOND_NS, () -> results.size() == count);
+    return Set.copyOf(results);
+  }
+
+  /** Sends the next reading of each meter but the last, with a correct clock. */
+  void sendCurrentReadings() {
+    assertThat(sendReadings(meterCount - 1, ++lastSequence, grid.getNowMs()))
+        .containsExactly(EventResult.SAVED);
+  }
+
+  void waitForImports() {
+    waitUntil(
+        "all imports have ended",
+        () ->
+            cluster.getMergedMap().getSites().stream()
+                .flatMap(site -> site.partitions().stream())
+                .allMatch(partition ->
+                    getGraph(partition.id()).getSources().getHistory().countImportingSources()
+                        == 0));
   }
 
   private Segment storeSegment(Rows rows, int level) {

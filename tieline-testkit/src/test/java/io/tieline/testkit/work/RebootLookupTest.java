@@ -1,0 +1,78 @@
+package io.tieline.testkit.work;
+
+import static io.tieline.api.ActorSchema.NULL;
+import static io.tieline.protocol.ingest.EventResult.DUPLICATE;
+import static io.tieline.testkit.work.AgedPartition.FIRST_SEQUENCE;
+import static io.tieline.testkit.work.AgedPartition.SECOND_NS;
+import static io.tieline.testkit.work.AgedPartition.UNSET_CLOCK_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.store.Segment;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A meter that reboots with an unset clock searches only the segments that can have its reading. */
+class RebootLookupTest {
+  private static final int METER_COUNT = 100;
+  private static final int ROWS_PER_SEGMENT = 2;
+
+  private static void saveReadings(AgedPartition partition, long sequence, long timestampMs) {
+    assertThat(partition.sendReadings(METER_COUNT - 1, sequence, timestampMs))
+        .allMatch(EventResult::isSaved);
+  }
+
+  private static void resendReadings(AgedPartition partition, long sequence, long timestampMs) {
+    assertThat(partition.sendReadings(METER_COUNT - 1, sequence, timestampMs))
+        .containsExactly(DUPLICATE);
+  }
+
+  @Test
+  void aMassRebootReadsOnlyTheNewestSegmentsOnce() {
+    AgedPartition partition =
+        new AgedPartition(new SimulatedWorld(1), METER_COUNT, 1, List.of())
+            .storeReadings(ROWS_PER_SEGMENT);
+    partition.sendCurrentReadings();
+
+    long byteCount =
+        partition.measureSearchedBytes(() -> saveReadings(partition, 1, UNSET_CLOCK_MS));
+
+    assertThat(byteCount).isLessThan(partition.countStoredBytes(Segment.Kind.ROWS) / 40);
+    long searchCount = partition.getOwner().getDisk().getSearchCount();
+    for (int sequence = 2; sequence < 10; sequence++) {
+      partition.world.runFor(2 * SECOND_NS);
+      saveReadings(partition, sequence, UNSET_CLOCK_MS + sequence * 2_000L);
+    }
+    assertThat(partition.getOwner().getDisk().getSearchCount()).isEqualTo(searchCount);
+    // The search has skipped this reading, whose sequence is in the gap that it found.
+    resendReadings(partition, FIRST_SEQUENCE + 9, partition.getTimestampMs(9, ROWS_PER_SEGMENT));
+    resendReadings(partition, 1, UNSET_CLOCK_MS);
+  }
+
+  /** Without sequences, no search of the newest segments can hide a segment that was skipped. */
+  @Test
+  void readingsOfAnUnsetClockStayDuplicatesAfterARestartAndMoves() {
+    AgedPartition partition =
+        new AgedPartition(new SimulatedWorld(1), METER_COUNT, 1, List.of("b"));
+    saveReadings(partition, NULL, UNSET_CLOCK_MS);
+    partition.world.runFor(SECOND_NS);
+    saveReadings(partition, NULL, partition.grid.getNowMs());
+    partition.world.runFor(60 * SECOND_NS);
+    resendReadings(partition, NULL, UNSET_CLOCK_MS);
+
+    SimulatedNode owner = partition.getOwner();
+    owner.kill();
+    owner.start();
+    resendReadings(partition, NULL, UNSET_CLOCK_MS);
+
+    for (String site : List.of("b", "a")) {
+      partition.grid.placeTransformer("T0", "S" + site, site);
+      partition.grid.applyTopology();
+      partition.waitForImports();
+      partition.world.runFor(10 * SECOND_NS);
+      resendReadings(partition, NULL, UNSET_CLOCK_MS);
+    }
+  }
+}
