@@ -308,7 +308,7 @@ final class Leader {
     }
     long retainedBytes = context.limits.retainedLogBytes();
     for (Replicator replicator : replicators) {
-      if (replicator.isSendingSnapshot()) {
+      if (replicator.needsLongLog()) {
         retainedBytes = (long) SNAPSHOT_RETENTION_FACTOR * context.limits.retainedLogBytes();
       }
     }

@@ -51,6 +51,10 @@ final class Replicator extends MemberProgress {
   private long lastSendNs;
   private boolean heartbeatDue = true;
   private boolean snapshotRequested;
+
+  /** Whether the member has installed a snapshot, answers, and has not caught up since. */
+  private boolean followsSnapshot;
+
   private @Nullable SnapshotSender snapshotSender;
 
   Replicator(RaftGroup group, String name, long sentIndex) {
@@ -76,8 +80,12 @@ final class Replicator extends MemberProgress {
         && log.getBytesBetween(matchIndex, log.getCommitIndex()) < context.limits.windowBytes();
   }
 
-  boolean isSendingSnapshot() {
-    return snapshotSender != null || snapshotRequested;
+  /**
+   * Returns whether the member is getting a snapshot, or the entries that were logged meanwhile. A
+   * short log would then start another transfer.
+   */
+  boolean needsLongLog() {
+    return snapshotSender != null || snapshotRequested || followsSnapshot;
   }
 
   /** Returns the index up to which the member needs no entry. */
@@ -92,6 +100,7 @@ final class Replicator extends MemberProgress {
   void onTick() {
     heartbeatDue |= delayed || context.loop.getNowNs() - lastSendNs >= HEARTBEAT_SUPPRESSION_NS;
     if (getSilenceNs() > TRANSFER_ABORT_NS) {
+      followsSnapshot = false;
       stopSnapshotTransfer();
     } else if (snapshotSender != null && snapshotSender.getInstallationNs() > TRANSFER_ABORT_NS) {
       // The member waits for its disk, and another may need the transfer.
@@ -159,8 +168,14 @@ final class Replicator extends MemberProgress {
     matchIndex = Math.max(matchIndex, Math.min(accepted.matchIndex(), log.getLastIndex()));
     sentIndex = Math.max(sentIndex, matchIndex);
     if (snapshotSender != null && matchIndex >= snapshotSender.getPosition().index()) {
+      followsSnapshot = true;
       stopSnapshotTransfer();
     }
+    followsSnapshot =
+        followsSnapshot
+            && (matchIndex < log.getBaseIndex()
+                || log.getBytesBetween(matchIndex, log.getLastIndex())
+                    >= context.limits.windowBytes());
   }
 
   private void onRejected(Message.AppendRejected rejected, boolean restarted) {

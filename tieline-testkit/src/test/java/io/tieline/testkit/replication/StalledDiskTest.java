@@ -43,6 +43,27 @@ class StalledDiskTest extends ThreeVoterFixture {
   }
 
   @Test
+  void memberCatchesUpFromTheLogAfterASlowSnapshot() {
+    int[] snapshotCount = {0};
+    cluster.world.setLogSink(
+        line -> snapshotCount[0] += line.contains("sending a snapshot") ? 1 : 0);
+    cluster.commitCommands(GROUP, 5);
+    c.kill();
+    c.disk.erase();
+    c.start();
+    cluster.waitUntil("the transfer", () -> snapshotCount[0] > 0);
+    c.disk.stallSyncs(SECOND);
+
+    for (int count = 0; count < 100; count++) {
+      a.getMachine(GROUP).proposeCommand();
+      cluster.world.runFor(15 * MS);
+    }
+
+    cluster.waitForReplication(GROUP, VOTERS);
+    assertThat(snapshotCount[0]).isEqualTo(1);
+  }
+
+  @Test
   void stalledReceiverDoesNotHoldTheSnapshotTransfers() {
     List<Integer> groupIds = List.of(GROUP, GROUP + 1);
     cluster.createGroup(GROUP + 1, VOTERS);
