@@ -191,6 +191,7 @@ final class StandbyHistory {
     List<Segment> requiredSegments = new ArrayList<>();
     List<Segment> optionalSegments = new ArrayList<>();
     long optionalBytes = 0;
+    List<Segment> releasedSegments = listReleasedSegments(incoming);
     for (Segment segment : listMissingSegments(incoming)) {
       if (!findMergeInputs(segment).isEmpty()) {
         continue;
@@ -198,7 +199,7 @@ final class StandbyHistory {
       if (segment.kind() == Segment.Kind.DELETED_RANGES
           ? coversLocalFile(segment, incoming)
           : (segment.maxSavedMs() >= recentFromMs && hasNewReadings(segment))
-              || replacesLocalFile(segment, incoming)) {
+              || replacesLocalFile(segment, releasedSegments)) {
         requiredSegments.add(segment);
       } else if (!getCatalog(segment).containsFile(segment.getName())
           && optionalBytes + segment.byteCount() <= MAX_OPTIONAL_BYTES) {
@@ -260,18 +261,29 @@ final class StandbyHistory {
                     && present.maxSavedMs() == segment.maxSavedMs()));
   }
 
-  /** Returns whether {@code merged} may have the rows of a file that {@code incoming} releases. */
-  private boolean replacesLocalFile(Segment merged, Map<Integer, SegmentCatalog> incoming) {
-    SegmentCatalog catalog = Objects.requireNonNull(incoming.get(merged.groupId()));
-    return Stream.concat(getCatalog(merged).segments().stream(), mergeInputs.stream())
+  /** Returns the segments of local files that {@code incoming} no longer lists. */
+  private List<Segment> listReleasedSegments(Map<Integer, SegmentCatalog> incoming) {
+    return Stream.concat(
+            catalogs.values().stream().flatMap(catalog -> catalog.segments().stream()),
+            mergeInputs.stream())
+        .filter(segment -> {
+          SegmentCatalog catalog = incoming.get(segment.groupId());
+          return catalog != null
+              && files.hasFile(segment)
+              && !catalog.containsFile(segment.getName());
+        })
+        .toList();
+  }
+
+  /** Returns whether {@code merged} may have the rows of one of {@code releasedSegments}. */
+  private static boolean replacesLocalFile(Segment merged, List<Segment> releasedSegments) {
+    return releasedSegments.stream()
         .anyMatch(input ->
             input.groupId() == merged.groupId()
                 && input.kind() == merged.kind()
                 && input.level() < merged.level()
                 && input.minSavedMs() >= merged.minSavedMs()
-                && input.maxSavedMs() <= merged.maxSavedMs()
-                && files.hasFile(input)
-                && !catalog.containsFile(input.getName()));
+                && input.maxSavedMs() <= merged.maxSavedMs());
   }
 
   /**

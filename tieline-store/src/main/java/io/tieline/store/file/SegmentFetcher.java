@@ -53,7 +53,7 @@ public final class SegmentFetcher {
   }
 
   /**
-   * Tries each of {@code sources} once, in order, unless the node has the file. Requests for one
+   * Tries each of {@code sources} in order, unless the node has the file. Requests for one
    * file share a download. {@code callback} runs later.
    */
   public void fetchSegment(
@@ -95,6 +95,8 @@ public final class SegmentFetcher {
     /** All copies are equal, so the next source continues here. */
     private int position;
 
+    private int failurePosition;
+
     Download(Segment segment, Supplier<List<Endpoint>> sources) {
       this.segment = segment;
       this.sources = sources;
@@ -135,7 +137,16 @@ public final class SegmentFetcher {
           TIMEOUT_NS,
           ControlCallback.of(
               reply -> writeChunk(source, reply.readRaw(reply.getRemaining())),
-              failure -> tryNextSource()));
+              failure -> handleFailure(source)));
+    }
+
+    /** A source that has delivered a chunk since the last failure gets another attempt. */
+    private void handleFailure(Endpoint source) {
+      if (position > failurePosition) {
+        failurePosition = position;
+        untriedEndpoints.add(source);
+      }
+      tryNextSource();
     }
 
     private void writeChunk(Endpoint source, byte[] chunk) {

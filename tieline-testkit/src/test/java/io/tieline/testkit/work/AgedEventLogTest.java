@@ -2,6 +2,7 @@ package io.tieline.testkit.work;
 
 import static io.tieline.testkit.work.AgedPartition.DAY_MS;
 import static io.tieline.testkit.work.AgedPartition.SECOND_NS;
+import static io.tieline.testkit.work.AgedPartition.SUSTAINED_AFTER_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.timeline.Report;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.TestInstance;
 /** A read of 400 days of events costs what its range holds, and ends with its caller. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class AgedEventLogTest {
-  private static final long SUSTAINED_AFTER_MS = 300_000;
   private static final long MS = 1_000_000;
 
   private final AgedPartition partition =
@@ -48,15 +48,6 @@ class AgedEventLogTest {
   @AfterEach
   void resetSearchLatency() {
     node.getDisk().setSearchLatency(0, 0);
-  }
-
-  private ReportRequest createRequest(String view, long fromAgeDays, long toAgeDays) {
-    return new ReportRequest(
-        view,
-        "outage",
-        partition.endMs - fromAgeDays * DAY_MS,
-        partition.endMs - toAgeDays * DAY_MS,
-        SUSTAINED_AFTER_MS);
   }
 
   private void checkReport(ReportRequest request, CompletableFuture<Report> result) {
@@ -93,7 +84,7 @@ class AgedEventLogTest {
 
   @Test
   void aReportOfAnEarlyMonthReadsThatMonth() {
-    long byteCount = partition.measureSearchedBytes(() -> checkReport(createRequest("", 360, 330)));
+    long byteCount = partition.measureSearchedBytes(() -> checkReport(partition.createReportRequest("", 360, 330)));
 
     assertThat(byteCount).isBetween(storedBytes / 20, storedBytes / 3);
   }
@@ -113,7 +104,7 @@ class AgedEventLogTest {
               SUSTAINED_AFTER_MS));
     }
     // Only the starts of the longest interruptions precede the log.
-    checkReport(createRequest("", 600, 400));
+    checkReport(partition.createReportRequest("", 600, 400));
   }
 
   @Test
@@ -121,7 +112,7 @@ class AgedEventLogTest {
     node.getDisk().setSearchLatency(250 * MS, 300 * MS);
     long startNs = partition.world.getTimeNs();
 
-    checkReport(createRequest("transformer/T1", 600, 0));
+    checkReport(partition.createReportRequest("transformer/T1", 600, 0));
 
     assertThat(partition.world.getTimeNs() - startNs).isGreaterThan(20 * SECOND_NS);
   }
@@ -151,23 +142,7 @@ class AgedEventLogTest {
 
   @Test
   void aDayOfOneViewReadsItsSamples() {
-    long fromMs = (partition.endMs / DAY_MS - 20) * DAY_MS;
-    SampleRequest request =
-        new SampleRequest(
-            AgedPartition.getTransformer(0),
-            AgedPartition.POWER_FIELD,
-            fromMs,
-            fromMs + DAY_MS - 1,
-            60_000);
-
-    long byteCount =
-        partition.measureSearchedBytes(() ->
-            assertThat(
-                    partition
-                        .cluster
-                        .waitForResult(partition.getTimeline().readSamples(request))
-                        .listSamples())
-                .hasSize(1_440));
+    long byteCount = partition.measureSearchedBytes(() -> partition.readSampleDay(20));
 
     assertThat(byteCount).isLessThan(partition.countStoredBytes(Segment.Kind.SAMPLES) / 5);
   }
@@ -181,7 +156,7 @@ class AgedEventLogTest {
       reports.add(
           partition
               .getTimeline()
-              .computeReport(createRequest("", 600, 0), () -> haveCallersLeft[0]));
+              .computeReport(partition.createReportRequest("", 600, 0), () -> haveCallersLeft[0]));
     }
     partition.world.runFor(SECOND_NS / 2);
 

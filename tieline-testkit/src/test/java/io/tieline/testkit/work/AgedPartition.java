@@ -15,7 +15,10 @@ import io.tieline.engine.recording.Recording;
 import io.tieline.engine.recording.SampleRows;
 import io.tieline.engine.recording.Transition;
 import io.tieline.engine.timeline.TimelineService;
+import io.tieline.engine.timeline.ReportRequest;
+import io.tieline.engine.timeline.SampleRequest;
 import io.tieline.grid.GridApplication;
+import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireWriter;
@@ -55,13 +58,15 @@ final class AgedPartition {
   static final int SAMPLE_DAY_COUNT = 34;
   static final int READING_SEGMENT_COUNT = 1_200;
   static final int METERS_PER_TRANSFORMER = 50;
-  static final int POWER_FIELD = 2;
+  static final long SUSTAINED_AFTER_MS = 300_000;
 
   /** The sequence of each meter's oldest stored reading. */
   static final long FIRST_SEQUENCE = 1_000_000;
 
   /** 2000-01-01. */
   static final long UNSET_CLOCK_MS = 946_684_800_000L;
+
+  private static final int POWER_FIELD = 2;
 
   /** Just under the retention period, so that nothing expires during a test. */
   private static final long SEGMENT_SPAN_MS = 500_000;
@@ -106,7 +111,7 @@ final class AgedPartition {
         Map.of(),
         definition -> definition.withLimits(new PlacementLimits(meterCount, 200_000, meterCount)));
     partitionId = grid.locateTransformer("T0");
-    endMs = grid.getNowMs() - 600_000;
+    endMs = grid.getNowMs() - 1_200_000;
   }
 
   static ActorAddress getTransformer(int meter) {
@@ -165,11 +170,12 @@ final class AgedPartition {
     return new WireWriter().writeByte(type.ordinal());
   }
 
+  private Replica getReplica() {
+    return requireNonNull(getOwner().getNode().getPartitionHost().findReplica(partitionId));
+  }
+
   private void proposeEntry(WireWriter entry) {
-    assertThat(
-            requireNonNull(getOwner().getNode().getPartitionHost().findReplica(partitionId))
-                .propose(entry.toByteArray()))
-        .isPositive();
+    assertThat(getReplica().propose(entry.toByteArray())).isPositive();
     world.runFor(SECOND_NS / 50);
   }
 
@@ -252,6 +258,20 @@ final class AgedPartition {
     return this;
   }
 
+  /** Reads a day of the first transformer's samples. */
+  void readSampleDay(int ageDays) {
+    long fromMs = (endMs / DAY_MS - ageDays) * DAY_MS;
+    SampleRequest request =
+        new SampleRequest(getTransformer(0), POWER_FIELD, fromMs, fromMs + DAY_MS - 1, 60_000);
+    assertThat(cluster.waitForResult(getTimeline().readSamples(request)).listSamples())
+        .hasSize(1_440);
+  }
+
+  ReportRequest createReportRequest(String view, long fromAgeDays, long toAgeDays) {
+    return new ReportRequest(
+        view, "outage", endMs - fromAgeDays * DAY_MS, endMs - toAgeDays * DAY_MS, SUSTAINED_AFTER_MS);
+  }
+
   /** Returns the timestamp of a meter's reading number {@code index}, counted from 0. */
   long getTimestampMs(int index, int rowsPerSegment) {
     return endMs
@@ -301,6 +321,8 @@ final class AgedPartition {
         segments.clear();
       }
     }
+    // A replay of these edits would take longer than that of a real log.
+    getReplica().requestCheckpoint();
     lastSequence += (long) READING_SEGMENT_COUNT * rowsPerSegment;
     world.runFor(3 * SECOND_NS);
     assertThat(getCatalog().listSegments(Segment.Kind.ROWS)).hasSize(READING_SEGMENT_COUNT);

@@ -23,6 +23,7 @@ public final class StepCounter {
 
   private static List<List<String>> stacks = new ArrayList<>();
   private static long stepCount;
+  private static long longestStepCount;
   private static long nextSampleCount = Long.MAX_VALUE;
 
   private StepCounter() {}
@@ -45,6 +46,9 @@ public final class StepCounter {
     if (isLimited && stepCount > MAX_STEP_COUNT) {
       LONG_TASKS.merge(formatCommonCallers(), stepCount, Math::max);
     }
+    if (isLimited) {
+      longestStepCount = Math.max(longestStepCount, stepCount);
+    }
     stepCount = outerStepCount;
     nextSampleCount = outerSampleCount;
     stacks = outerStacks;
@@ -55,6 +59,13 @@ public final class StepCounter {
     Map<String, Long> tasks = new TreeMap<>(LONG_TASKS);
     LONG_TASKS.clear();
     return tasks;
+  }
+
+  /** Returns the step count of the longest task since the last call. */
+  static long takeLongestStepCount() {
+    long count = longestStepCount;
+    longestStepCount = 0;
+    return count;
   }
 
   private static void sampleStack() {
