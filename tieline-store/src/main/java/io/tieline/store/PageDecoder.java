@@ -81,7 +81,9 @@ final class PageDecoder {
         limit = middle;
       }
     }
-    if (startBlock < blockCount && getSeries(startBlock) == series && !skipBlock(startBlock, selector)) {
+    if (startBlock < blockCount
+        && getSeries(startBlock) == series
+        && !skipBlock(startBlock, selector)) {
       decodeBlock(startBlock, selector, columnMask, output);
     }
   }

@@ -3,9 +3,9 @@ package io.tieline.engine.history;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.TimeRanges;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says where the readings of an exported source are: in the exporting partition, and in each one
@@ -42,7 +42,10 @@ public final class HistoryReference {
   private final @Nullable TimeRanges slowPeriods;
 
   HistoryReference(
-      List<Part> parts, boolean hasFastClock, boolean hasResends, @Nullable TimeRanges slowPeriods) {
+      List<Part> parts,
+      boolean hasFastClock,
+      boolean hasResends,
+      @Nullable TimeRanges slowPeriods) {
     this(parts, hasFastClock, hasResends, slowPeriods, NONE_INCLUDED_MS, MovedBatch.EMPTY);
   }
 
@@ -87,7 +90,13 @@ public final class HistoryReference {
             own.series(),
             own.bounds()));
     merged.addAll(parts);
-    return new HistoryReference(merged, hasFastClock || earlier.hasFastClock, hasResends, getSlowPeriods().withRanges(earlier.getSlowPeriods()), includedAfterMs, readings);
+    return new HistoryReference(
+        merged,
+        hasFastClock || earlier.hasFastClock,
+        hasResends,
+        getSlowPeriods().withRanges(earlier.getSlowPeriods()),
+        includedAfterMs,
+        readings);
   }
 
   /**
@@ -99,12 +108,14 @@ public final class HistoryReference {
   }
 
   HistoryReference withoutReadings() {
-    return new HistoryReference(parts, hasFastClock, hasResends, slowPeriods, includedAfterMs, MovedBatch.EMPTY);
+    return new HistoryReference(
+        parts, hasFastClock, hasResends, slowPeriods, includedAfterMs, MovedBatch.EMPTY);
   }
 
   /** Returns a reference to {@code newParts}, which have all readings but {@code newReadings}. */
   HistoryReference withReadings(List<Part> newParts, long afterMs, MovedBatch newReadings) {
-    return new HistoryReference(newParts, hasFastClock, hasResends, slowPeriods, afterMs, newReadings);
+    return new HistoryReference(
+        newParts, hasFastClock, hasResends, slowPeriods, afterMs, newReadings);
   }
 
   public WireWriter write(WireWriter output) {
@@ -114,7 +125,10 @@ public final class HistoryReference {
             (writer, part) ->
                 part.bounds()
                     .write(MovedSeries.writeSeries(part.range().write(writer), part.series())))
-        .writeByte((hasFastClock ? HAS_FAST_CLOCK : 0) | (hasResends ? HAS_RESENDS : 0) | (slowPeriods == null ? 0 : HAS_SLOW_PERIODS));
+        .writeByte(
+            (hasFastClock ? HAS_FAST_CLOCK : 0)
+                | (hasResends ? HAS_RESENDS : 0)
+                | (slowPeriods == null ? 0 : HAS_SLOW_PERIODS));
     if (slowPeriods != null) {
       slowPeriods.write(output);
     }

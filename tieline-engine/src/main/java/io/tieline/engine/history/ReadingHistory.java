@@ -98,7 +98,10 @@ public final class ReadingHistory {
             getSeries(handle),
             bounds));
     return new HistoryReference(
-        parts, fastClocks.containsHandle(handle), resentHandles.get(handle), slowClocks.exportSource(handle));
+        parts,
+        fastClocks.containsHandle(handle),
+        resentHandles.get(handle),
+        slowClocks.exportSource(handle));
   }
 
   /**

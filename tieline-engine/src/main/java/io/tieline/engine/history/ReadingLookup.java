@@ -277,7 +277,7 @@ public final class ReadingLookup {
     }
     if (gapSeries.contains(group.series)) {
       group.gap =
- new SeriesGap(probes, keyOrder[group.end - 1], slowPeriods.containsKey(group.series));
+          new SeriesGap(probes, keyOrder[group.end - 1], slowPeriods.containsKey(group.series));
     }
   }
 

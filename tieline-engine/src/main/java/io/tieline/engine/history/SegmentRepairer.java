@@ -190,8 +190,10 @@ final class SegmentRepairer {
             .toList();
     long recentFromMs = service.getRecentFromMs();
     dueSegments.stream()
-        .filter(segment -> 
- !segment.lost() && (segment.kind() == Segment.Kind.DELETED_RANGES || segment.maxSavedMs() >= recentFromMs))
+        .filter(segment ->
+            !segment.lost()
+                && (segment.kind() == Segment.Kind.DELETED_RANGES
+                    || segment.maxSavedMs() >= recentFromMs))
         .forEach(segment ->
             fetchUrgently(segment, () -> files.getInventory().unpinFile(segment.getName())));
     if (!fetching && demandedNames.stream().allMatch(failures::containsKey)) {

@@ -3,8 +3,9 @@ package io.tieline.engine.history;
 import io.tieline.store.Rows;
 
 /**
- * The keys above one probe that no stored reading of its series has. That holds only for
- * readings from {@link #getMinTimestampMs} to {@link #getMaxTimestampMs}. It belongs to its {@link ReadingLookup}.
+ * The keys above one probe that no stored reading of its series has. That holds only for readings
+ * from {@link #getMinTimestampMs} to {@link #getMaxTimestampMs}. It belongs to its {@link
+ * ReadingLookup}.
  */
 public final class SeriesGap {
   /** The span of the timestamps of a gap that {@linkplain #isBounded is bounded}. */

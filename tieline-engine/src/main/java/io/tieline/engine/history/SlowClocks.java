@@ -11,8 +11,9 @@ import java.util.List;
 
 /**
  * The saved times at which each source may have stored a reading whose timestamp was over {@link
- * #MAX_LAG_MS} old. One source with an unset clock makes every segment overlap 2000-01-01. A look-up
- * for another source that has just rebooted still skips the segments outside its own periods.
+ * #MAX_LAG_MS} old. One source with an unset clock makes every segment overlap 2000-01-01. A
+ * look-up for another source that has just rebooted still skips the segments outside its own
+ * periods.
  *
  * <p>Invariant: each such reading, stored or yet to be imported, is in a period that has its
  * source. Periods only grow and merge, so no expiry or import can break that.
@@ -96,7 +97,9 @@ final class SlowClocks {
   /** Returns a few ranges that cover the periods of {@code handle}. */
   TimeRanges exportSource(int handle) {
     List<Range> ranges = listPeriods(handle);
-    return ranges.isEmpty() ? TimeRanges.EMPTY : TimeRanges.EMPTY.withRanges(new TimeRanges(ranges));
+    return ranges.isEmpty()
+        ? TimeRanges.EMPTY
+        : TimeRanges.EMPTY.withRanges(new TimeRanges(ranges));
   }
 
   /** Call this if the readings that were saved up to {@code savedMs} have no periods. */

@@ -360,7 +360,12 @@ public final class ProposedEvents {
     if (gap.getGeneration() == state[Marks.GENERATION] && endKey > gap.getStartKey()) {
       long shift = gap.isNumbered() ? 0 : Long.MIN_VALUE;
       KeyGap.openGap(
-          state, GAP, gap.getStartKey() + shift, endKey + shift, KeyGap.encodeTimestamps(gap), nowMs);
+          state,
+          GAP,
+          gap.getStartKey() + shift,
+          endKey + shift,
+          KeyGap.encodeTimestamps(gap),
+          nowMs);
     }
     state[NEXT_SEARCH_MS] = nowMs + GAP_SEARCH_INTERVAL_MS;
     storeSource(getLastPosition(), nowMs);

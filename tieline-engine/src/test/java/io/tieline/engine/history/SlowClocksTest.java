@@ -48,8 +48,8 @@ class SlowClocksTest {
       for (SlowClocks clocks : List.of(origin, destination)) {
         assertThat(clocks.listPeriods(reading.handle()))
             .hasSizeLessThanOrEqualTo(32)
-            .anyMatch(
-                period -> period.fromMs() <= reading.savedMs() && reading.savedMs() <= period.toMs());
+            .anyMatch(period ->
+                period.fromMs() <= reading.savedMs() && reading.savedMs() <= period.toMs());
       }
     }
     assertThat(origin.listPeriods(100)).isEmpty();

@@ -7,12 +7,18 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The hand-over between the HTTP thread and the node's event loop. */
 public final class NodeBridge {
+  /** The limit on the operations that wait for the node's loop, including those that timed out. */
+  static final int MAX_QUEUED_COUNT = 65_536;
+
   private final NettyLoop loop;
+  private final AtomicInteger queuedCount = new AtomicInteger();
   private volatile @Nullable ClusterMap map;
 
   /** Call it on {@code loop}. */
@@ -50,28 +56,45 @@ public final class NodeBridge {
 
   /**
    * Starts {@code operation} on the node's loop, and completes on the calling Vert.x thread with
-   * the value that it passes to its consumer, or with a 503 problem after {@code timeoutMs}.
+   * the value that it passes to its consumer, or with a 503 problem after {@code timeoutMs}. An
+   * operation that has not started by then is dropped, with all that it refers to.
    */
   public <T> Future<T> callNode(long timeoutMs, Consumer<Consumer<T>> operation) {
+    if (queuedCount.get() >= MAX_QUEUED_COUNT) {
+      return Future.failedFuture(
+          new HttpProblem(
+              503, "overloaded", MAX_QUEUED_COUNT + " requests wait for the node's event loop"));
+    }
     Context context = Vertx.currentContext();
     Promise<T> result = Promise.promise();
+    AtomicReference<@Nullable Runnable> starter = new AtomicReference<>();
     long timerId =
         context
             .owner()
             .setTimer(
                 timeoutMs,
-                ignored ->
-                    result.tryFail(
-                        new HttpProblem(
-                            503,
-                            "overloaded",
-                            "the node did not answer within " + timeoutMs + " ms")));
-    loop.execute(() ->
+                ignored -> {
+                  starter.set(null);
+                  result.tryFail(
+                      new HttpProblem(
+                          503,
+                          "overloaded",
+                          "the node did not answer within " + timeoutMs + " ms"));
+                });
+    starter.set(() ->
         operation.accept(value ->
             context.runOnContext(ignored -> {
               context.owner().cancelTimer(timerId);
               result.tryComplete(value);
             })));
+    queuedCount.incrementAndGet();
+    loop.execute(() -> {
+      queuedCount.decrementAndGet();
+      Runnable task = starter.getAndSet(null);
+      if (task != null) {
+        task.run();
+      }
+    });
     return result.future();
   }
 }

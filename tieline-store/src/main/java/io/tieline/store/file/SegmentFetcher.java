@@ -53,8 +53,8 @@ public final class SegmentFetcher {
   }
 
   /**
-   * Tries each of {@code sources} in order, unless the node has the file. Requests for one
-   * file share a download. {@code callback} runs later.
+   * Tries each of {@code sources} in order, unless the node has the file. Requests for one file
+   * share a download. {@code callback} runs later.
    */
   public void fetchSegment(
       Segment segment,

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.timeline.Report;
 import io.tieline.engine.timeline.ReportRequest;
-import io.tieline.engine.timeline.SampleRequest;
 import io.tieline.protocol.event.EventPage;
 import io.tieline.protocol.event.EventQuery;
 import io.tieline.store.Segment;
@@ -84,7 +83,9 @@ class AgedEventLogTest {
 
   @Test
   void aReportOfAnEarlyMonthReadsThatMonth() {
-    long byteCount = partition.measureSearchedBytes(() -> checkReport(partition.createReportRequest("", 360, 330)));
+    long byteCount =
+        partition.measureSearchedBytes(
+            () -> checkReport(partition.createReportRequest("", 360, 330)));
 
     assertThat(byteCount).isBetween(storedBytes / 20, storedBytes / 3);
   }

@@ -14,10 +14,13 @@ import io.tieline.engine.recording.RecordStream;
 import io.tieline.engine.recording.Recording;
 import io.tieline.engine.recording.SampleRows;
 import io.tieline.engine.recording.Transition;
-import io.tieline.engine.timeline.TimelineService;
 import io.tieline.engine.timeline.ReportRequest;
 import io.tieline.engine.timeline.SampleRequest;
+import io.tieline.engine.timeline.TimelineService;
 import io.tieline.grid.GridApplication;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.runtime.disk.Disk;
@@ -29,6 +32,7 @@ import io.tieline.store.Segment;
 import io.tieline.store.SegmentCatalog;
 import io.tieline.store.SegmentWriter;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.events.OutageGrid;
@@ -37,14 +41,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import io.tieline.protocol.ingest.EventBuffer;
-import io.tieline.protocol.ingest.EventResult;
-import io.tieline.protocol.ingest.IngestStream;
-import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A simulated cluster whose partition in site a has the history of an old one: as many segments as
@@ -269,7 +269,11 @@ final class AgedPartition {
 
   ReportRequest createReportRequest(String view, long fromAgeDays, long toAgeDays) {
     return new ReportRequest(
-        view, "outage", endMs - fromAgeDays * DAY_MS, endMs - toAgeDays * DAY_MS, SUSTAINED_AFTER_MS);
+        view,
+        "outage",
+        endMs - fromAgeDays * DAY_MS,
+        endMs - toAgeDays * DAY_MS,
+        SUSTAINED_AFTER_MS);
   }
 
   /** Returns the timestamp of a meter's reading number {@code index}, counted from 0. */
@@ -337,7 +341,8 @@ final class AgedPartition {
     if (stream == null) {
       SimulatedClient client = cluster.addClient("a");
       waitUntil("the client has a map", () -> client.getDirectory().getMap() != null);
-      stream = client.getIngestRouter().openStream(0, "", false, (_, result) -> results.add(result));
+      stream =
+          client.getIngestRouter().openStream(0, "", false, (_, result) -> results.add(result));
     }
     EventBuffer events = new EventBuffer(3);
     for (int meter = 0; meter < count; meter++) {

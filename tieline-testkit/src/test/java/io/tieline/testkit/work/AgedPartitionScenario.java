@@ -72,7 +72,8 @@ public final class AgedPartitionScenario implements Supplier<Map<String, Map<Str
     costs.put("read_bytes", countSelectivelyReadBytes() - initialReadBytes);
     // A copy is read at its source, and read back at its destination.
     costs.put(
-        "copied_bytes", (partition.countReadBytes(JobQueue.HISTORY_WRITE) - initialCopiedBytes) / 2);
+        "copied_bytes",
+        (partition.countReadBytes(JobQueue.HISTORY_WRITE) - initialCopiedBytes) / 2);
     costs.put("longest_task_steps", StepCounter.takeLongestStepCount());
     costsByPhase.put(name, costs);
   }

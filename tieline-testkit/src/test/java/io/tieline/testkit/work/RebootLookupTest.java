@@ -7,17 +7,24 @@ import static io.tieline.testkit.work.AgedPartition.SECOND_NS;
 import static io.tieline.testkit.work.AgedPartition.UNSET_CLOCK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.store.Segment;
+import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A meter that reboots with an unset clock searches only the segments that can have its reading. */
+/**
+ * A meter that reboots with an unset clock searches only the segments that can have its reading.
+ */
 class RebootLookupTest {
   private static final int METER_COUNT = 100;
   private static final int ROWS_PER_SEGMENT = 2;
+  private static final int MAX_RETAINED_EVENT_COUNT = 2_000_000;
 
   private static void saveReadings(AgedPartition partition, long sequence, long timestampMs) {
     assertThat(partition.sendReadings(METER_COUNT - 1, sequence, timestampMs))
@@ -49,6 +56,36 @@ class RebootLookupTest {
     // The search has skipped this reading, whose sequence is in the gap that it found.
     resendReadings(partition, FIRST_SEQUENCE + 9, partition.getTimestampMs(9, ROWS_PER_SEGMENT));
     resendReadings(partition, 1, UNSET_CLOCK_MS);
+  }
+
+  @Test
+  void aLookupThatRetainsTooManyLaterEventsIsAbandoned() {
+    SimulatedWorld world = new SimulatedWorld(1);
+    world.replaceConstant(MAX_RETAINED_EVENT_COUNT, 5 * METER_COUNT);
+    AgedPartition partition = new AgedPartition(world, METER_COUNT, 1, List.of());
+    partition.sendCurrentReadings();
+    SimulatedDisk disk = partition.getOwner().getDisk();
+    disk.setSearchLatency(SECOND_NS, SECOND_NS);
+    EventBuffer events = new EventBuffer(3);
+    events.addEvent("M0", 0, 1, UNSET_CLOCK_MS, new long[] {1, 230_000, NULL}, 0);
+    SimulatedClient client = partition.cluster.addClient("a");
+    partition.waitUntil("the client has a map", () -> client.getDirectory().getMap() != null);
+    List<EventResult> results = new ArrayList<>();
+    long searchCount = disk.getSearchCount();
+    client
+        .getIngestRouter()
+        .openStream(0, "", false, (_, result) -> results.add(result))
+        .offer(events, 0);
+    partition.waitUntil("the look-up has started", () -> disk.getSearchCount() > searchCount);
+    disk.setSearchLatency(0, 0);
+
+    for (int round = 0; round < 7; round++) {
+      partition.sendCurrentReadings();
+    }
+
+    partition.waitUntil("the reading has a result", () -> !results.isEmpty());
+    assertThat(results).singleElement().matches(EventResult::isSaved);
+    assertThat(disk.getSearchCount() - searchCount).as("the look-ups").isEqualTo(2);
   }
 
   /** Without sequences, no search of the newest segments can hide a segment that was skipped. */

@@ -16,9 +16,11 @@ import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,10 +28,13 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Releases the {@link RetainedExports} of this node's partitions once the holders of each
  * destination's standby have a checkpoint with the import. A destination without a standby only has
- * to finish the change.
+ * to finish the change. Above a limit, the exports of the oldest changes are released without that.
  */
 public final class ExportReleaser {
   private static final long CHECK_INTERVAL_NS = 4_000_000_000L;
+
+  /** Each checkpoint repeats the exports, and an unreachable standby releases none. */
+  private static final int MAX_RETAINED_BYTES = 50_000_000;
 
   private final EventLoop loop;
   private final PartitionHost host;
@@ -68,6 +73,7 @@ public final class ExportReleaser {
     Map<Integer, CompletableFuture<List<StandbyReport>>> reportsBySite = new HashMap<>();
     for (int partitionId : host.listPartitionIds()) {
       List<ArchiveKey> keys = listKeys(partitionId);
+      releaseExcessExports(partitionId, keys);
       for (SiteMap site : map.getSites()) {
         List<ArchiveKey> siteKeys =
             keys.stream()
@@ -92,6 +98,30 @@ public final class ExportReleaser {
       }
     }
     scheduleCheck();
+  }
+
+  /** The newest change keeps its exports, whatever their size. */
+  private void releaseExcessExports(int partitionId, List<ArchiveKey> keys) {
+    PartitionState state = host.findOwnedState(partitionId);
+    if (state == null || keys.isEmpty()) {
+      return;
+    }
+    RetainedExports exports = state.getChange().getRetainedExports();
+    long remainingBytes = loop.varyConstant(MAX_RETAINED_BYTES, 1 << 20, 1 << 21);
+    List<ArchiveKey> excessKeys = new ArrayList<>();
+    for (ArchiveKey key : keys.reversed()) {
+      remainingBytes -= Objects.requireNonNull(exports.findRecord(key)).length;
+      if (remainingBytes < 0 && key.version() < keys.getLast().version()) {
+        excessKeys.add(key);
+      }
+    }
+    if (!excessKeys.isEmpty()) {
+      loop.getLog()
+          .logWarning(
+              "partition %d drops its copies of the actors that left it up to topology version %d, although a standby lacks them, because those copies exceed %d bytes"
+                  .formatted(partitionId, excessKeys.getFirst().version(), MAX_RETAINED_BYTES));
+      submitRelease(partitionId, excessKeys);
+    }
   }
 
   private static long countHolders(List<StandbyReport> reports, SiteMap site, ArchiveKey key) {
