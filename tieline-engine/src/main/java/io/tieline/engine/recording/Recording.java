@@ -348,6 +348,13 @@ public final class Recording {
     flushEvents(endMs);
   }
 
+  /** Like {@link #recordGap}, for the part that follows the last gap, if there is one. */
+  public void extendGap(long startMs, long endMs, int sourceCount) {
+    if (endMs > lastGapEndMs) {
+      recordGap(Math.max(startMs, lastGapEndMs), endMs, sourceCount);
+    }
+  }
+
   /** Call this when a version history starts that may lack entries of the former one. */
   public void startLineage(long historyId) {
     lineage = (int) (historyId >>> Integer.SIZE);

@@ -169,6 +169,26 @@ class CapturedTransitionTest {
     KnownIssue.expectFailure("outages", () -> assertThat(events).as("outages").hasSize(2));
   }
 
+  /** A tick waits for its commit, so the owner logs no loss while other batches advance its time. */
+  @Test
+  void aStallOfAllDisksIsAGapAndNoOutage() {
+    OutageFixture fixture = new OutageFixture();
+    IngestRouter router = fixture.grid.getOwner("T1").getNode().getIngestRouter();
+    fixture.valuesByMeter.remove("M33");
+    fixture.otherGateway.paused = true;
+    fixture.cluster.listNodes().forEach(node -> node.getDisk().stallSyncs(8_000_000_000L));
+    for (long sequence = 1_000; sequence < 1_020; sequence++) {
+      fixture.grid.runForMs(500);
+      EventBuffer events = new EventBuffer(3);
+      long[] fields = {1_000, 230_000, NULL};
+      events.addEvent("M33", 0, sequence, fixture.grid.getNowMs(), NULL, fields, 0);
+      router.submit(new IngestRequest(0, events, "", false, null, 1_000_000_000), _ -> {});
+    }
+
+    assertThat(fixture.grid.listEvents("", "outage_start")).isEmpty();
+    assertThat(fixture.grid.listEvents("", "recording_gap")).isNotEmpty();
+  }
+
   @Test
   void anotherMetersFeedHidesNoSilence() {
     OutageFixture fixture = new OutageFixture();

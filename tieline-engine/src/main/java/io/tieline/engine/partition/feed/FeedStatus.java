@@ -47,7 +47,10 @@ public enum FeedStatus {
   SOURCE_RULES,
 
   /** Like {@link #CLOSED}, and also for the sources that the next edit imports. */
-  CLOSED_BEFORE_IMPORT;
+  CLOSED_BEFORE_IMPORT,
+
+  /** Concerns no feed. Entries have waited for their commit since the record's time. */
+  STALLED;
 
   public static final FeedStatus[] VALUES = values();
 }

@@ -1,6 +1,9 @@
 package io.tieline.engine.partition.owner;
 
 import io.tieline.engine.partition.entry.EntryType;
+import io.tieline.engine.partition.feed.FeedStatus;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.recording.Recording;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
@@ -22,7 +25,13 @@ final class OwnerLog {
   private final long staleAfterNs;
   private long graphStartNs;
   private long lastProposalNs;
+  private long lastProposalIndex;
   private long appliedIndex;
+
+  /** The entry whose commit {@link #checkStall} awaits, and since when. */
+  private long watchedIndex;
+
+  private long watchStartNs;
 
   /** {@code startTimeMs} is the owner time now. */
   OwnerLog(EventLoop loop, Replica replica, long startTimeMs, long staleAfterMs) {
@@ -95,6 +104,7 @@ final class OwnerLog {
     long index = replica.propose(header, body);
     if (index >= 0) {
       lastProposalNs = loop.getNowNs();
+      lastProposalIndex = index;
     }
     return index;
   }
@@ -102,6 +112,28 @@ final class OwnerLog {
   long proposeEntry(EntryType type, WireWriter body) {
     startEntry(type);
     return proposeEntry(body.toBuffer());
+  }
+
+  /**
+   * Logs a gap if an entry has waited for as long as one, and later entries have advanced the owner
+   * time. Sources become silent in those, although the owner may be refusing their events, and can
+   * log no loss of a feed until its last tick is applied. Call this regularly.
+   */
+  void checkStall(long silentAfterMs) {
+    if (!isApplied(watchedIndex)) {
+      if (lastProposalIndex == watchedIndex
+          || !Recording.isGap((loop.getNowNs() - watchStartNs) / NS_PER_MS, silentAfterMs)) {
+        return;
+      }
+      WireWriter record = new WireWriter();
+      ActorGraph.writeFeedStatus(
+          record, "", FeedStatus.STALLED, convertToWallClockMs(watchStartNs));
+      if (proposeEntry(EntryType.TICK, record) < 0) {
+        return;
+      }
+    }
+    watchedIndex = lastProposalIndex;
+    watchStartNs = loop.getNowNs();
   }
 
   void logWarning(String message) {

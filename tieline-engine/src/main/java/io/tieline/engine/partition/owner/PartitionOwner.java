@@ -514,6 +514,7 @@ public final class PartitionOwner implements IngestTarget {
     long nowNs = loop.getNowNs();
     checkTimer.scheduleBy((nowNs / CHECK_PERIOD_NS + 1) * CHECK_PERIOD_NS);
     inputs.requestSweep();
+    log.checkStall(graph.getSettings().silentAfterMs());
     if (!log.isApplied(tickIndex)) {
       return;
     }

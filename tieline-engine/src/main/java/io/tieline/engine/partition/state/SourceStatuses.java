@@ -211,6 +211,8 @@ final class SourceStatuses {
       }
       if (status == FeedStatus.SLICE_COST) {
         sweep.sliceCost = argument;
+      } else if (status == FeedStatus.STALLED) {
+        graph.getRecording().extendGap(argument, graph.getWallClockMs(), graph.getSourceCount());
       } else if (status == FeedStatus.SOURCE_RULES) {
         sweep.hasFormat5Rules = true;
       } else if (feed != null && (status == FeedStatus.MERGED || status == FeedStatus.MERGED_V2)) {
