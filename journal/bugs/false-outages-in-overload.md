@@ -11,7 +11,7 @@ the first reading arrived and turned the silence before it into an outage. A met
 
 **Fix.**
 
-- A frozen meter's silence timeout pauses until its release (`SourceFreezes`), whatever its feed confirms.
+- A frozen meter's silence timeout pauses until its release (`SourceFreezes`), whatever its feed confirms. It is held meanwhile, and not dark. A second model found that case on real processes, with plain HTTP and a paused third site.
 - An imported transit feed without a proof is lost at once, and its unknown time starts at the freeze.
 - A loss that ended before the recorder's first scan of a released meter was missing from `unknown_ms` and from the report. The state machine now marks it, and an arrived transformer logs it while it is frozen.
 
@@ -19,11 +19,15 @@ the first reading arrived and turned the silence before it into an outage. A met
 |---|---|
 | Restart the timeout at the release | Every move would hide the silent outages of 6 to 12 s around it |
 | Wait only until the transit feed merges | A gateway that makes refused readings backfill confirms before the next reading, and a meter without a feed has no merge |
-| Keep a frozen meter out of `outages` too | An interrupted move can last for hours, and would hide a real outage |
+| Pause the timeout only for the log | It landed first. `outages` still listed a reporting meter without a feed, or one whose gateway makes refused readings backfill |
+
+**A second cause.** With that fix, 12 of 700 seeds still had a false outage, which needs no move. An owner has one tick in flight, so while that waits for its commit it can log no loss of a feed. Other feeds' batches
+advance the owner time meanwhile, and make the meters silent whose readings do not get through. The owner now logs a `recording_gap` for every 3 s that an entry waits, as a stall without such batches always caused.
+Logging losses beside the waiting tick was rejected: they derive from the applied state, which lacks the newest feeds.
 
 **Wrong guesses.** That a router confirmed the destination for 38 s while readings waited at a slow origin. That search found [three shorter errors](moved-meter-fresh-behind-feed.md). A first workload with only slow nodes and paths passed 70 seeds.
 A storm of 120,000 meters on five shared cores finished no change, and so showed nothing.
 
-**Cost.** A silent outage is logged later by the length of its meter's freeze, with the same start. A moved meter takes about 100 bytes until its timeout has passed.
+**Cost.** A silent outage is logged later by the length of its meter's freeze, with the same start, so a meter that falls silent in an interrupted move is listed only after it. Commits that take over 3 s count as unknown time. A moved meter takes about 100 bytes until its timeout has passed.
 
-**Tests.** `MovedOutageTest.aLongFreezeIsUnknownTimeAfterAFailoverOfTheDestination` and `aLongFreezeStartsNoOutageOfAMeterWithoutAFeed`. Without the fix, 8 of the first 53 seeds of the new workload `overload` fail with `FALSE_OUTAGE`.
+**Tests.** `MovedOutageTest.aLongFreezeIsUnknownTimeAfterAFailoverOfTheDestination` and `aLongFreezeStartsNoOutageOfAMeterWithoutAFeed`; `CapturedTransitionTest.aStallOfAllDisksIsAGapAndNoOutage`. Without the fix, 8 of the first 53 seeds of the new workload `overload` fail with `FALSE_OUTAGE`.

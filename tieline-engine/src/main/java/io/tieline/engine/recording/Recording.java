@@ -61,6 +61,9 @@ public final class Recording {
 
     /** Returns the time of the last applied event. */
     long getWallClockMs();
+
+    /** Returns the owner time at that event. */
+    long getTimeMs();
   }
 
   private final RecordStream events = new RecordStream(Segment.Kind.EVENTS);
@@ -221,7 +224,7 @@ public final class Recording {
       case SAMPLES -> {
         samples.appendBatch(input.readVarInt(), nowMs, input.readRaw(input.getRemaining()));
         // These entries are periodic, and much rarer than transitions in a storm.
-        freezes.removeExpiredFreezes(actors.getWallClockMs());
+        freezes.removeExpiredFreezes(actors.getTimeMs());
       }
     }
     flushEvents(nowMs);
@@ -404,6 +407,10 @@ public final class Recording {
    */
   public byte[] exportSource(int handle, long gapEndMs, FormerLinks.@Nullable MovedSource parents) {
     WireWriter output = new WireWriter(0);
+    SourceFreezes.Freeze freeze = freezes.findFreeze(handle);
+    if (freeze != null) {
+      freeze.write(output.writeString(FREEZE_TAG));
+    }
     if (gapEndMs != 0) {
       output.writeString(GAP_TAG).writeVarLong(gapEndMs);
     }
@@ -412,10 +419,6 @@ public final class Recording {
           .writeString(LOSS_TAG)
           .writeVarLong(feedLosses.getStartMs(handle))
           .writeVarLong(feedLosses.getEndMs(handle));
-    }
-    SourceFreezes.Freeze freeze = freezes.findFreeze(handle);
-    if (freeze != null) {
-      freeze.write(output.writeString(FREEZE_TAG));
     }
     if (parents != null) {
       parents.write(output.writeString(PARENTS_TAG));
@@ -441,7 +444,7 @@ public final class Recording {
     long key = EventRows.computeKey(source.toString());
     sourcePeriods.values().forEach(periods -> periods.removeSource(handle, 0));
     feedLosses.setLoss(handle, 0, 0);
-    freezes.setFreeze(handle, null);
+    importFreeze(handle, state);
     formerLinks.removeActor(key);
     boolean changesParent = false;
     for (WireReader input = new WireReader(state); input.hasRemaining(); ) {
@@ -449,8 +452,7 @@ public final class Recording {
       switch (name) {
         case GAP_TAG -> inheritGap(view, input.readVarLong());
         case LOSS_TAG -> feedLosses.setLoss(handle, input.readVarLong(), input.readVarLong());
-        case FREEZE_TAG ->
-            freezes.setFreeze(handle, SourceFreezes.Freeze.read(input).withImported(true));
+        case FREEZE_TAG -> SourceFreezes.Freeze.read(input);
         case END_TAG ->
             findOrAddPeriods(input.readString()).removeSource(handle, input.readVarLong());
         case PARENTS_TAG -> {
@@ -463,6 +465,13 @@ public final class Recording {
       }
     }
     return changesParent;
+  }
+
+  /** The first part of {@link #importSource}, on which the source's status depends. */
+  public void importFreeze(int handle, byte[] state) {
+    WireReader input = new WireReader(state);
+    boolean frozen = input.hasRemaining() && input.readString().equals(FREEZE_TAG);
+    freezes.setFreeze(handle, frozen ? SourceFreezes.Freeze.read(input).withImported(true) : null);
   }
 
   private SourcePeriods findOrAddPeriods(String condition) {

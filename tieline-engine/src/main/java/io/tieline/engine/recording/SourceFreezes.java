@@ -16,12 +16,14 @@ public final class SourceFreezes {
   private static final long NOT_RELEASED = 0;
 
   /**
-   * One freeze. The times are Unix times.
+   * One freeze.
    *
+   * @param startMs a Unix time
    * @param remainingMs what was left of the silence timeout at {@code startMs}
+   * @param releaseMs an owner time, or {@link #NOT_RELEASED}
    * @param imported whether the source has arrived in this partition since {@code startMs}
    */
-  record Freeze(long startMs, long remainingMs, long releaseMs, boolean imported) {
+  public record Freeze(long startMs, long remainingMs, long releaseMs, boolean imported) {
     WireWriter write(WireWriter output) {
       return output
           .writeVarLong(startMs)
@@ -36,7 +38,7 @@ public final class SourceFreezes {
     }
 
     Freeze withImported(boolean newImported) {
-      return new Freeze(startMs, remainingMs, releaseMs, newImported);
+      return new Freeze(startMs, remainingMs, NOT_RELEASED, newImported);
     }
 
     long getTimeoutEndMs() {
@@ -47,25 +49,29 @@ public final class SourceFreezes {
   private final SortedMap<Integer, Freeze> freezes = new TreeMap<>();
 
   /** A source that is frozen already keeps its times. */
-  public void startFreeze(int handle, long nowMs, long timeoutEndMs) {
-    long pausedEndMs = getTimeoutEndMs(handle);
-    if (pausedEndMs == Long.MAX_VALUE) {
-      freezes.computeIfPresent(handle, (_, freeze) -> freeze.withImported(false));
-    } else {
-      long remainingMs = Math.max(0, Math.max(timeoutEndMs, pausedEndMs) - nowMs);
-      freezes.put(handle, new Freeze(nowMs, remainingMs, NOT_RELEASED, false));
-    }
+  public void startFreeze(int handle, long unixMs, long remainingMs) {
+    freezes.compute(
+        handle,
+        (_, freeze) ->
+            freeze != null && freeze.releaseMs() == NOT_RELEASED
+                ? freeze.withImported(false)
+                : new Freeze(unixMs, remainingMs, NOT_RELEASED, false));
   }
 
-  public void endFreeze(int handle, long nowMs) {
+  public void endFreeze(int handle, long timeMs) {
     freezes.computeIfPresent(
-        handle, (_, freeze) -> new Freeze(freeze.startMs(), freeze.remainingMs(), nowMs, false));
+        handle,
+        (_, freeze) ->
+            new Freeze(freeze.startMs(), freeze.remainingMs(), Math.max(1, timeMs), false));
   }
 
-  /** Returns when the timeout ends that the source's last freeze has paused; 0 without one. */
+  /**
+   * Returns the owner time at which the timeout ends that the source's last freeze has paused; 0
+   * without one.
+   */
   public long getTimeoutEndMs(int handle) {
     Freeze freeze = freezes.get(handle);
-    return freeze == null ? 0 : freeze.getTimeoutEndMs();
+    return freeze == null || freeze.remainingMs() == 0 ? 0 : freeze.getTimeoutEndMs();
   }
 
   /** Returns 0 unless the source is frozen, or was released recently. */
@@ -85,12 +91,12 @@ public final class SourceFreezes {
   }
 
   /** {@code freeze} is null to forget the source. */
-  void setFreeze(int handle, @Nullable Freeze freeze) {
+  public void setFreeze(int handle, @Nullable Freeze freeze) {
     freezes.compute(handle, (_, _) -> freeze);
   }
 
-  void removeExpiredFreezes(long nowMs) {
-    freezes.values().removeIf(freeze -> freeze.getTimeoutEndMs() < nowMs);
+  void removeExpiredFreezes(long timeMs) {
+    freezes.values().removeIf(freeze -> freeze.getTimeoutEndMs() < timeMs);
   }
 
   void writeSnapshot(WireWriter output) {

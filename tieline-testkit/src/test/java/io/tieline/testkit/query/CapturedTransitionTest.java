@@ -169,7 +169,9 @@ class CapturedTransitionTest {
     KnownIssue.expectFailure("outages", () -> assertThat(events).as("outages").hasSize(2));
   }
 
-  /** A tick waits for its commit, so the owner logs no loss while other batches advance its time. */
+  /**
+   * A tick waits for its commit, so the owner logs no loss while other batches advance its time.
+   */
   @Test
   void aStallOfAllDisksIsAGapAndNoOutage() {
     OutageFixture fixture = new OutageFixture();

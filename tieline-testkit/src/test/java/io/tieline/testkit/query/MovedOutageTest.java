@@ -175,7 +175,13 @@ class MovedOutageTest {
     fixture.gatewaysByMeter.put("M24", new QueuedGateway(fixture.cluster, "b", ""));
     fixture.restoreSupply("M24");
     fixture.grid.runForMs(1_000);
-    moveWithLongFreeze(fixture, () -> {});
+    moveWithLongFreeze(
+        fixture,
+        () -> {
+          fixture.grid.runForMs(3_000);
+          assertThat(fixture.readField("T2", "held_meter_count")).isEqualTo(5);
+          assertThat(fixture.readField("T2", "dark_meter_count")).isZero();
+        });
 
     assertThat(fixture.listOutageEvents("meter/M24")).isEmpty();
   }

@@ -170,6 +170,7 @@ public final class ActorState {
         new WireReader(identity));
     sources.getHistory().importSource(handle, history);
     sources.getAdditions().setStamp(handle, additionStamp);
+    graph.getRecording().importFreeze(handle, recorded);
     // The feed finds this partition when the site's map announces the change.
     Feed feed =
         feedName.isEmpty()

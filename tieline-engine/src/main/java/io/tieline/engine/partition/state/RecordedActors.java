@@ -91,6 +91,11 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     return graph.getWallClockMs();
   }
 
+  @Override
+  public long getTimeMs() {
+    return graph.getTimeMs();
+  }
+
   /**
    * The entries of earlier formats keep no former links, on whichever replica they are replayed.
    */

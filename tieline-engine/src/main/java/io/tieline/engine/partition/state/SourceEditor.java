@@ -101,7 +101,7 @@ public final class SourceEditor {
     IntConsumer freezer =
         handle -> {
           graph.getSources().freezeSource(handle);
-          new SourceObservations(graph).pauseSilenceTimeout(handle);
+          graph.statuses.pauseSilenceTimeout(handle);
           if (startsTransit) {
             graph.statuses.startTransit(handle, graph.getNewestVersion());
           }
@@ -158,7 +158,7 @@ public final class SourceEditor {
     for (int handle : sources.frozenHandles.stream().toArray()) {
       if (!excludedActors.contains(graph.getSourceAddress(handle))) {
         sources.unfreezeSource(handle);
-        graph.getRecording().getFreezes().endFreeze(handle, graph.getWallClockMs());
+        graph.statuses.resumeSilenceTimeout(handle);
         FeedTable.Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
         if (feed != null && feed.isTransitFeed()) {
           feed.releaseVersion = graph.getNewestVersion();
@@ -216,6 +216,7 @@ public final class SourceEditor {
     graph.statuses.setStatus(handle, SourceTable.SILENT | SourceTable.FROZEN | SourceTable.REMOVED);
     sources.setView(handle, 0);
     sources.removeIdentity(handle);
+    graph.getRecording().getFreezes().setFreeze(handle, null);
     sources.tombstoneCount++;
     sources.frozenHandles.clear(handle);
   }

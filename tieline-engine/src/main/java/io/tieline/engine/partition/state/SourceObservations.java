@@ -41,18 +41,15 @@ public record SourceObservations(ActorGraph graph) {
   public boolean isSilenceUndecided(int handle) {
     return graph.getSources().isUnreachable(handle)
         || graph.getWallClockMs() < getObservedSinceMs(handle) + graph.getSilenceTimeoutMs(handle)
-        || graph.getWallClockMs() < graph.getRecording().getFreezes().getTimeoutEndMs(handle);
+        || graph.getTimeMs() < graph.getRecording().getFreezes().getTimeoutEndMs(handle);
   }
 
-  /** Call this when a source is frozen. */
-  void pauseSilenceTimeout(int handle) {
-    if (graph.getSources().sweep.hasFormat5Rules) {
-      long startMs = Math.max(getObservedSinceMs(handle), getLastArrivalMs(handle));
-      graph
-          .getRecording()
-          .getFreezes()
-          .startFreeze(handle, graph.getWallClockMs(), startMs + graph.getSilenceTimeoutMs(handle));
-    }
+  /** Returns for how long the source must remain silent before that is decided. */
+  long getRemainingSilenceMs(int handle) {
+    long startMs = Math.max(getObservedSinceMs(handle), getLastArrivalMs(handle));
+    long remainingMs = startMs + graph.getSilenceTimeoutMs(handle) - graph.getWallClockMs();
+    long pausedEndMs = graph.getRecording().getFreezes().getTimeoutEndMs(handle);
+    return Math.max(0, Math.max(remainingMs, pausedEndMs - graph.getTimeMs()));
   }
 
   /** Returns the time from which a source that is behind a lost feed counts as unknown here. */

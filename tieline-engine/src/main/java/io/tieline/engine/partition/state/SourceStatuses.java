@@ -95,8 +95,7 @@ final class SourceStatuses {
     if (SourceTable.hasPendingTimeout(metadata)) {
       activeCount++;
       if (((metadata ^ oldMetadata) & (SILENT | REPORTING)) != 0) {
-        views.silenceDeadlinesMs[view] =
-            Math.min(views.silenceDeadlinesMs[view], getDeadlineMs(handle));
+        lowerViewDeadline(handle);
       }
     }
     int oldFeedId = SourceTable.extractFeedId(oldMetadata);
@@ -157,8 +156,7 @@ final class SourceStatuses {
       }
       long deadlineMs = getDeadlineMs(handle);
       if (deadlineMs <= timeMs) {
-        boolean reporting =
-            sources.getReportMs(handle) + graph.getSilenceTimeoutMs(handle) > timeMs;
+        boolean reporting = getReportDeadlineMs(handle) > timeMs;
         changeStatus(handle, REPORTING, SILENT | (reporting ? REPORTING : 0), version);
         deadlineMs = getDeadlineMs(handle);
       }
@@ -185,9 +183,35 @@ final class SourceStatuses {
     if ((metadata & SILENT) == 0) {
       return sources.identities.getActivityMs(handle) + graph.getSilenceTimeoutMs(handle);
     }
-    return (metadata & REPORTING) != 0
-        ? sources.getReportMs(handle) + graph.getSilenceTimeoutMs(handle)
-        : Long.MAX_VALUE;
+    return (metadata & REPORTING) != 0 ? getReportDeadlineMs(handle) : Long.MAX_VALUE;
+  }
+
+  private long getReportDeadlineMs(int handle) {
+    return Math.max(
+        sources.getReportMs(handle) + graph.getSilenceTimeoutMs(handle),
+        graph.getRecording().getFreezes().getTimeoutEndMs(handle));
+  }
+
+  /** Call this when a source is frozen. A known zero has announced its silence, which continues. */
+  void pauseSilenceTimeout(int handle) {
+    if (sweep.hasFormat5Rules) {
+      long remainingMs =
+          isKnownZero(handle) ? 0 : new SourceObservations(graph).getRemainingSilenceMs(handle);
+      graph.getRecording().getFreezes().startFreeze(handle, graph.getWallClockMs(), remainingMs);
+      lowerViewDeadline(handle);
+    }
+  }
+
+  /** Call this when a frozen source is released. */
+  void resumeSilenceTimeout(int handle) {
+    graph.getRecording().getFreezes().endFreeze(handle, graph.getTimeMs());
+    lowerViewDeadline(handle);
+  }
+
+  private void lowerViewDeadline(int handle) {
+    int view = sources.getView(handle);
+    views.silenceDeadlinesMs[view] =
+        Math.min(views.silenceDeadlinesMs[view], getDeadlineMs(handle));
   }
 
   /** Applies the records of a {@code EntryType.TICK} entry. */

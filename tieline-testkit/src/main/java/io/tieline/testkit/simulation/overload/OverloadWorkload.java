@@ -174,7 +174,8 @@ public final class OverloadWorkload {
       moveTransformers();
       grid.runForMs(random.nextLong(6_000));
     }
-    grid.runForMs(3_000);
+    // The last delayed frames block their connections for up to 4 s.
+    grid.runForMs(5_000);
     for (RecordedEvent event : grid.listEvents("", "outage_start")) {
       throw new Violation("FALSE_OUTAGE", "every meter had supply, but the log has " + event);
     }
