@@ -42,6 +42,10 @@ public final class IsoTimestamps {
   private static final Pattern END_OF_DAY =
       Pattern.compile("([\\d-]{8,10}[Tt ]+)24(:?00(?::?00(?:\\.0+)?)?(?:[ Zz+-].*)?)");
 
+  /** In {@code 08:00-08:15}, the end of an interval has the form of a negative offset. */
+  private static final Pattern INTERVAL_END =
+      Pattern.compile("[Tt ]\\d\\d:?\\d\\d ?-\\d\\d:?\\d\\d$");
+
   /** {@code offset} is null for a local time. */
   public record ParsedTime(LocalDateTime time, @Nullable ZoneOffset offset) {}
 
@@ -76,6 +80,17 @@ public final class IsoTimestamps {
                 + "; send it with an offset");
       }
       offset = offsets.getFirst();
+    } else if (zone != null
+        && (offset.getTotalSeconds() == 0
+            || -offset.getTotalSeconds() > time.toLocalTime().toSecondOfDay())
+        && INTERVAL_END.matcher(text).find()
+        && !zone.getRules().isValidOffset(time, offset)) {
+      throw new InvalidValueException(
+          name,
+          text,
+          "looks like an interval, and its end is no offset of "
+              + zone
+              + "; send one time, with seconds if it has an offset");
     }
     return time.toInstant(offset).toEpochMilli();
   }

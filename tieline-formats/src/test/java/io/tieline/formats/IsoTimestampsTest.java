@@ -16,6 +16,17 @@ class IsoTimestampsTest {
     }
   }
 
+  @Test
+  void theEndOfAnIntervalIsNoOffset() {
+    assertThat(
+            List.of("2025-01-09 08:00-08:15", "2025-01-09 08:00 -09:00", "2025-01-09 23:45-00:00"))
+        .map(IsoTimestampsTest::parseTime)
+        .containsOnly("invalid");
+    assertThat(List.of("2025-01-09T08:00-05:00", "2025-01-09 04:45:00-08:15", "2025-01-09 13:00Z"))
+        .map(IsoTimestampsTest::parseTime)
+        .containsOnly("1736427600000");
+  }
+
   /** Only the general parser accepts a lower-case t. */
   @Test
   void bothParsersAgreeOnValidAndInvalidTimes() {

@@ -66,7 +66,12 @@ public final class TimelineService {
   }
 
   public void registerControlMethods(ControlServer server) {
-    List.of(EventRead.METHOD, SampleRead.METHOD, ReportRead.METHOD, FormerLinkRead.METHOD)
+    List.of(
+            EventRead.METHOD,
+            SampleRead.METHOD,
+            ReportRead.METHOD,
+            FormerLinkRead.METHOD,
+            FormerLinkRead.PRESENCE_METHOD)
         .forEach(method -> calls.registerMethod(server, method));
     server.register(EventQuery.METHOD, Role.VIEWER, this::handleEventQuery);
   }

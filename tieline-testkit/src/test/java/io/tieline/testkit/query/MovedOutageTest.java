@@ -65,6 +65,35 @@ class MovedOutageTest {
         .containsExactlyInAnyOrder("meter/M20", "meter/M21", "meter/M23", "transformer/T2");
   }
 
+  @Test
+  void aTransformerWhoseIdIsUsedAgainLeavesItsFormerSubstation() {
+    OutageFixture fixture =
+        new OutageFixture(
+            List.of("a", "b"),
+            PlacementLimits.DEFAULT,
+            grid -> {
+              // The region is in site b, so site a never links T2 again.
+              grid.placeTransformer("T3", "S2", "b");
+              OutageFixture.listMeters(1).stream()
+                  .skip(1)
+                  .forEach(meter -> grid.placeMeter(meter, "T3"));
+            });
+    OutageFixture.listMeters(2).forEach(meter -> fixture.grid.placeMeter(meter, "T1"));
+    fixture.grid.applyTopology();
+    fixture.grid.placeTransformer("T2", "S2", "b");
+    fixture.grid.placeMeter("M30", "T2");
+    fixture.grid.applyTopology();
+    fixture.grid.runForMs(2_000);
+    interruptSupply(fixture, List.of("M30"));
+    assertThat(countInterruptions(fixture, "substation/S1", "substation/S2"))
+        .containsExactly(0L, 1L);
+
+    fixture.grid.removeMeter("M30");
+    fixture.grid.applyTopology();
+    assertThat(countInterruptions(fixture, "substation/S1", "substation/S2"))
+        .containsExactly(0L, 1L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void endedOutagesFollowTheirMeter(boolean hasSmallPartitions) {
