@@ -31,6 +31,9 @@ final class PendingRequest implements ResultListener {
    */
   private static final long MOVE_TIMEOUT_NS = 100_000_000L;
 
+  /** Replaces that while they hold back a confirmation. It covers a look-up and a batch. */
+  private static final long ROUTING_TIMEOUT_NS = 400_000_000L;
+
   private final BitSet movingIndexes = new BitSet();
   private final EventLoop loop;
   private final long timeoutNs;
@@ -122,6 +125,20 @@ final class PendingRequest implements ResultListener {
     return Math.min(feedDeadlineNs, startNs + timeoutNs - reserveNs);
   }
 
+  /**
+   * Returns the number of events of moving sources for which the reply no longer waits. The reply
+   * ends the request's confirmations, so it waits longer for events that hold one back. Moved
+   * sources that report in turn would otherwise prevent the confirmation of every request.
+   */
+  private int countAbandonedEvents(long nowNs) {
+    if (movingCount == 0 || nowNs - startNs < MOVE_TIMEOUT_NS) {
+      return 0;
+    }
+    return nowNs - startNs < ROUTING_TIMEOUT_NS && feed != null && feed.waitsForRoutes()
+        ? 0
+        : movingCount;
+  }
+
   private void advanceRequest() {
     if (stream.isClosed()) {
       return;
@@ -136,12 +153,11 @@ final class PendingRequest implements ResultListener {
         timer.scheduleBy(offeredCount < toIndex ? nowNs + BUSY_DELAY_NS : nowNs);
       }
     }
-    int abandonedCount = nowNs - startNs >= MOVE_TIMEOUT_NS ? movingCount : 0;
-    boolean complete = resultCount + abandonedCount == results.length;
+    if (feed != null && offeredCount == results.length) {
+      feed.confirmTokens();
+    }
+    boolean complete = resultCount + countAbandonedEvents(nowNs) == results.length;
     if (feed != null) {
-      if (offeredCount == results.length) {
-        feed.confirmTokens();
-      }
       if (complete
           ? tokenRequestNs == 0
           : nowNs >= Math.max(deadlineNs - TOKEN_TIMEOUT_NS, tokenRequestNs + TOKEN_RENEWAL_NS)) {

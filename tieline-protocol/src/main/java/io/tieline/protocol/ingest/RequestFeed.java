@@ -146,6 +146,14 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     }
   }
 
+  /** Returns whether events with unknown or unconfirmed routes keep a token from its owner. */
+  boolean waitsForRoutes() {
+    return unconfirmedTokens.entrySet().stream()
+        .anyMatch(entry ->
+            !entry.getKey().route.isStalled()
+                && stream.hasUnroutedEvents(entry.getKey(), entry.getValue(), Long.MAX_VALUE - 1));
+  }
+
   /**
    * Returns the token that waits only for the batch which {@code lane} is sending, or {@link
    * FeedToken#NO_TOKEN}. Sending it with that batch saves the feed's proof a round trip.
