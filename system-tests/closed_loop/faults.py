@@ -16,7 +16,7 @@ class Faults:
         self.names: list[str] = []
 
     def inject_fault(self) -> None:
-        faults = (self.kill_node, self.pause_node, self.pause_node, self.isolate_node, self.partition_sites, self.kill_site, self.move_transformer)
+        faults = [self.kill_node, self.isolate_node, self.partition_sites, self.kill_site] + 2 * [self.pause_node, self.move_transformer]
         fault = self.generator.choice(faults)
         node = self.generator.choice(sorted(self.cluster.nodes))
         print_log(f"fault {fault.__name__} {node}")

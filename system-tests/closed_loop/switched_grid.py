@@ -18,7 +18,10 @@ METER_COUNT = 6
 # The first meter of a transformer has a constant demand. The others share one of these.
 FIRST_METER_PERCENT = 40
 OTHER_METERS_PERCENTS = (30, 30, 70, 70, 110, 130)
+
+# Three sheds in four take effect within the first time, and the others after the second.
 MAX_SHED_DELAY_MS = 2_500
+LATE_SHED_DELAY_MS = 14_000
 
 
 class Switch(enum.Enum):
@@ -155,5 +158,6 @@ class Receiver:
                 if command["action"] == "restore":
                     transformer.shed_ms = None
                 elif transformer.shed_ms is None:
-                    transformer.shed_ms = get_time_ms() + self.generator.randrange(MAX_SHED_DELAY_MS)
+                    is_late = self.generator.randrange(4) == 0
+                    transformer.shed_ms = get_time_ms() + (LATE_SHED_DELAY_MS if is_late else self.generator.randrange(MAX_SHED_DELAY_MS))
             return 200, 2 if draw == 1 else 0

@@ -16,7 +16,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** One HTTP gateway has the meters of T0, and those of T1, which moves to site b while it is dark. */
+/**
+ * One HTTP gateway has the meters of T0, and those of T1, which moves to site b while it is dark.
+ */
 final class ReturningMeterHoldTest {
   private static final int MAX_OPEN_REQUEST_COUNT = 2;
 
