@@ -23,6 +23,12 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.BitSet;
+import java.util.LongSummaryStatistics;
+import io.tieline.engine.recording.EventIndex;
+import io.tieline.engine.recording.EventRows;
+import io.tieline.store.RowSelector;
+import io.tieline.store.TimeRanges;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -112,6 +118,68 @@ class SegmentTest {
 
   static IntStream listSeeds() {
     return IntStream.range(0, 60);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void aSelectorGetsTheBoundsOfTheSequencesThatItMaySkip(int seed) {
+    Rows rows = createRandomRows(new SplittableRandom(seed));
+    SegmentReader reader = new SegmentReader(files, writeSegment(new RowSorter(rows)));
+    List<List<Long>> bounds = new ArrayList<>();
+    RowSelector selector =
+        new RowSelector() {
+          @Override
+          public boolean selectRow(long timestampMs, long sequence) {
+            return true;
+          }
+
+          @Override
+          public boolean usesSequenceBounds() {
+            return true;
+          }
+
+          @Override
+          public boolean skipRows(int rowCount, long minSequence, long maxSequence) {
+            bounds.add(List.of((long) rowCount, minSequence, maxSequence));
+            return false;
+          }
+        };
+    Rows block = new Rows();
+    for (int row = 0; row < rows.getCount(); row += 97) {
+      RowSource source = reader.openSeries(rows.getSeries(row), selector);
+      for (; source.readRows(block.clear()); bounds.clear()) {
+        LongSummaryStatistics sequences =
+            IntStream.range(0, block.getCount())
+                .mapToLong(index -> block.get(index, Rows.SEQUENCE))
+                .summaryStatistics();
+        assertThat(bounds)
+            .isSubsetOf(
+                List.of(List.of(sequences.getCount(), sequences.getMin(), sequences.getMax())));
+      }
+    }
+  }
+
+  @Test
+  void theIndexOfEventsExcludesNoneThatWereSealedWithoutIt() {
+    List<RowSource> parts = new ArrayList<>();
+    for (int part = 0; part < 3; part++) {
+      Rows events = new Rows();
+      for (long number = 1_500L * part + 1; number <= 1_500L * (part + 1); number++) {
+        // The event's time is its number.
+        events.addRow(number >> EventRows.SERIES_SHIFT, number, number, number, 0, 0);
+      }
+      RowSource source = new RowSorter(events);
+      String name = writeSegment(part == 1 ? source : EventIndex.appendIndex(source));
+      parts.add(new SegmentReader(files, name).openAllRows());
+    }
+    SegmentReader merged = new SegmentReader(files, writeSegment(new RowMerger(parts)));
+    Segment descriptor =
+        new Segment(1, 0, Segment.Kind.EVENTS, 1, 1, 4_500, 0, 0, 0, 0, 0, TimeRanges.EMPTY, false);
+
+    BitSet expected = new BitSet();
+    expected.set(0, 1_500);
+    expected.set(3_000, 4_095);
+    assertThat(EventIndex.findExcludedEvents(merged, descriptor, 4_096, 4_096)).isEqualTo(expected);
   }
 
   @ParameterizedTest(name = "seed {0}")

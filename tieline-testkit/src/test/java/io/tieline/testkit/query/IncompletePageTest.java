@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
+import io.tieline.engine.timeline.Report;
+import io.tieline.engine.timeline.ReportRequest;
 import io.tieline.engine.timeline.SampleRequest;
 import io.tieline.engine.timeline.SampleSeries.Sample;
 import io.tieline.protocol.event.EventPage;
@@ -71,6 +73,28 @@ class IncompletePageTest {
     assertThat(during.events()).isEmpty();
     assertThat(after.gap()).isTrue();
     assertThat(readPage(fixture, 1, REGION_EVENTS.withCursor(after.nextCursor())).gap()).isFalse();
+  }
+
+  @Test
+  void aReportHasNoFiguresOfASiteWithAnUnreachablePartition() {
+    QueryFixture fixture = new QueryFixture(Map.of());
+    int partitionId = fixture.cluster.locatePartition(ActorAddress.parse("transformer/T1"));
+    assertThat(fixture.cluster.locatePartition(ActorAddress.parse("transformer/T2")))
+        .isNotEqualTo(partitionId);
+    fixture
+        .cluster
+        .listNodes("b")
+        .forEach(node -> node.getNode().getReplicationHost().discardReplica(partitionId));
+
+    Report report =
+        fixture.cluster.waitForResult(
+            fixture
+                .getNode()
+                .getTimelineService()
+                .computeReport(new ReportRequest("", "outage", 0, Long.MAX_VALUE, 0)));
+
+    assertThat(report.unreachableSites).containsExactly("b");
+    assertThat(report.sourceCount).isEqualTo(40);
   }
 
   @Test
