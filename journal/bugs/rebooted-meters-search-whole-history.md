@@ -11,5 +11,6 @@ and only the source's own deleted ranges discard a gap. In the 24 newest segment
 **Cost.** Up to 32 bit sets of a partition's handles in its state, and one byte in most moved sources.
 
 **Open.** A meter whose earlier run also had an unset clock still reads the segments of that run. If that run has expired, the meter gets no gap, so each of its readings needs a look-up until its counter passes the former one.
+`RebootLookupTest.aSecondRebootNeedsOneLookupAfterTheFirstRunHasExpired` is an expected failure.
 
 **Tests.** `RebootLookupTest`, `SlowClocksTest`, `SegmentTest.aSelectorGetsTheBoundsOfTheSequencesThatItMaySkip`; `history/rebooted_meters_search_whole_history.py`, which CI omits.

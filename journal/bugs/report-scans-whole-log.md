@@ -9,7 +9,7 @@
 - A timeout and a missing file both counted as an unreachable site, and the figures of that site's other partitions stayed in the sum.
 
 **Fix.** A segment of events ends with an [index of their times](../aged-partition.md#reports). A report proceeds in rounds of at most 1 s, each with the present catalog, for up to 120 s. A timeout is a 503,
-and an unreachable site adds nothing. Pages of events use the index too.
+and an unreachable site adds nothing. Pages of events use the index too. On a shared machine, the script's report was then exact in 0.3 s with 94M events.
 
 **Cost.** One row per 1,024 events and per seal. Events that 0.3.0 sealed have no index, so a report reads all of those after its start.
 

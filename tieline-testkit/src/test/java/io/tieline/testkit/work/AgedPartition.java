@@ -131,7 +131,7 @@ final class AgedPartition {
         .getCommittedCatalog();
   }
 
-  private ActorGraph getGraph() {
+  ActorGraph getGraph() {
     return getGraph(partitionId);
   }
 

@@ -7,15 +7,18 @@ import static io.tieline.testkit.work.AgedPartition.SECOND_NS;
 import static io.tieline.testkit.work.AgedPartition.UNSET_CLOCK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.store.Segment;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -56,6 +59,40 @@ class RebootLookupTest {
     // The search has skipped this reading, whose sequence is in the gap that it found.
     resendReadings(partition, FIRST_SEQUENCE + 9, partition.getTimestampMs(9, ROWS_PER_SEGMENT));
     resendReadings(partition, 1, UNSET_CLOCK_MS);
+  }
+
+  /** Returns the searches for the readings that follow the first one after a reboot. */
+  private static long countSearchesAfterExpiredRun(boolean hadUnsetClock) {
+    AgedPartition partition = new AgedPartition(new SimulatedWorld(1), METER_COUNT, 1, List.of());
+    long startMs = hadUnsetClock ? UNSET_CLOCK_MS : partition.grid.getNowMs() - 100_000;
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      saveReadings(partition, sequence, startMs + sequence * 2_000L);
+    }
+    ClusterMap map = partition.cluster.getNewestMap("a");
+    partition.cluster.waitForResult(
+        partition
+            .cluster
+            .createAdminClient("a")
+            .changeSettings(map, map.getSites().getFirst(), Map.of("retention_ms", "100")));
+    partition.world.runFor(5 * SECOND_NS);
+    partition.waitUntil("the expiry", () -> partition.getCatalog().expiredBeforeMs() > 0);
+    saveReadings(partition, 1, UNSET_CLOCK_MS);
+    long initialCount = partition.getOwner().getDisk().getSearchCount();
+    for (int sequence = 2; sequence < 10; sequence++) {
+      saveReadings(partition, sequence, UNSET_CLOCK_MS + sequence * 2_001L);
+    }
+    return partition.getOwner().getDisk().getSearchCount() - initialCount;
+  }
+
+  @Test
+  void aFirstRebootNeedsOneLookupAfterReadingsHaveExpired() {
+    assertThat(countSearchesAfterExpiredRun(false)).isZero();
+  }
+
+  @Test
+  void aSecondRebootNeedsOneLookupAfterTheFirstRunHasExpired() {
+    long searchCount = countSearchesAfterExpiredRun(true);
+    KnownIssue.expectFailure("searches", () -> assertThat(searchCount).as("searches").isZero());
   }
 
   @Test
