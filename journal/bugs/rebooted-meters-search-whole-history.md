@@ -8,7 +8,10 @@ after 48 segments or at any deleted range, and each further reading needed a loo
 **Fix.** `SlowClocks` has [the periods](../aged-partition.md#look-ups) in which each source saved timestamps that were over 30 days old, and they move with it. The gap of such a reading spans 30 days of timestamps,
 and only the source's own deleted ranges discard a gap. In the 24 newest segments, a block is skipped by the bounds of its sequences.
 
-**Cost.** Up to 32 bit sets of a partition's handles in its state, and one byte in most moved sources.
+That version still failed the script, with 11 stale seconds on a loaded machine: the 24 newest segments of a small partition hold most of its week. The search for a used key now ends after the segment that
+brings it to 36,000 readings of the source, and a counter without a gap gets its bounds from the page's headers. Duplicates are found by their timestamps, so they are unaffected.
+
+**Cost.** A used key that is over 36,000 readings old may no longer show a restart. Up to 32 bit sets of a partition's handles in its state, and one byte in most moved sources.
 
 **Open.** A meter whose earlier run also had an unset clock still reads the segments of that run. If that run has expired, the meter gets no gap, so each of its readings needs a look-up until its counter passes the former one.
 `RebootLookupTest.aSecondRebootNeedsOneLookupAfterTheFirstRunHasExpired` is an expected failure.

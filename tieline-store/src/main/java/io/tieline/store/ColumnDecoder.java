@@ -133,9 +133,14 @@ final class ColumnDecoder {
       return false;
     }
     skipBlocks(block);
-    int index =
-        decodeGroups(
-            groups, valueCount - (firstValues == null ? 0 : firstValueCount), rowCount, buffer);
+    int start = valueCount - (firstValues == null ? 0 : firstValueCount);
+    if (firstValues != null && scale == 1 && hasOnlyOnes(groups, start, rowCount - 1)) {
+      long first = firstValues.get(firstValueCount);
+      if (first <= Long.MAX_VALUE - rowCount) {
+        return selector.skipRows(rowCount, first, first + rowCount - 1);
+      }
+    }
+    int index = decodeGroups(groups, start, rowCount, buffer);
     long differenceMask = firstValues == null ? 0 : -1;
     long value = firstValues == null ? buffer[index++] : firstValues.get(firstValueCount);
     long minimum = value * scale;
@@ -146,6 +151,18 @@ final class ColumnDecoder {
       maximum = Math.max(maximum, value * scale);
     }
     return selector.skipRows(rowCount, minimum, maximum);
+  }
+
+  /** Returns whether the headers show that {@code count} values from {@code start} on are 1. */
+  private boolean hasOnlyOnes(PackedArray[] arrays, int start, int count) {
+    int endGroup = readGroups(arrays, start + count);
+    for (int group = start / PageFormat.GROUP_LENGTH; group < endGroup; group++) {
+      PackedArray array = arrays[group];
+      if (array.minimum() != 1 || array.width() != 0 || array.exceptionCount() != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Decodes a column without absent values. Short blocks would mispredict a branch per block. */
@@ -211,7 +228,16 @@ final class ColumnDecoder {
    */
   private int decodeGroups(PackedArray[] arrays, int start, int count, long[] buffer) {
     int firstGroup = start / PageFormat.GROUP_LENGTH;
-    int endGroup = Math.min(arrays.length, Math.ceilDiv(start + count, PageFormat.GROUP_LENGTH));
+    int endGroup = readGroups(arrays, start + count);
+    for (int group = firstGroup; group < endGroup; group++) {
+      arrays[group].decodeValues(buffer, (group - firstGroup) * PageFormat.GROUP_LENGTH);
+    }
+    return start % PageFormat.GROUP_LENGTH;
+  }
+
+  /** Reads the headers of the groups that have the values before {@code end}, and counts those. */
+  private int readGroups(PackedArray[] arrays, int end) {
+    int endGroup = Math.min(arrays.length, Math.ceilDiv(end, PageFormat.GROUP_LENGTH));
     for (int group = 0; group < endGroup; group++) {
       if (arrays[group] == null) {
         arrays[group] =
@@ -220,10 +246,7 @@ final class ColumnDecoder {
                 bytes,
                 Math.min(PageFormat.GROUP_LENGTH, groupedCount - group * PageFormat.GROUP_LENGTH));
       }
-      if (group >= firstGroup) {
-        arrays[group].decodeValues(buffer, (group - firstGroup) * PageFormat.GROUP_LENGTH);
-      }
     }
-    return start % PageFormat.GROUP_LENGTH;
+    return endGroup;
   }
 }

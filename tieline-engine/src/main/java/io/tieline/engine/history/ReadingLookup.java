@@ -66,6 +66,8 @@ public final class ReadingLookup {
     int checkedSegmentCount;
     boolean mayMatchCachedKeys;
     long searchCost;
+    long readRowCount;
+    int recentSegmentCount = SegmentSearch.RECENT_SEGMENT_COUNT;
 
     /** The lowest timestamp of the probes, and the highest one that is near them. */
     long minTimestampMs = Long.MAX_VALUE;

@@ -25,7 +25,13 @@ final class SegmentSearch {
    * Used keys are sought in this many of the newest segments, which is at least an hour at the
    * usual load.
    */
-  private static final int RECENT_SEGMENT_COUNT = 24;
+  static final int RECENT_SEGMENT_COUNT = 24;
+
+  /**
+   * Fewer segments suffice once they have this many readings of the series: an hour's, at ten per
+   * second. The newest segments of a small partition can span days.
+   */
+  private static final int RECENT_ROW_COUNT = 36_000;
 
   /** The work of reading one series from one segment, in rows. */
   private static final int SERIES_COST = 64;
@@ -48,6 +54,7 @@ final class SegmentSearch {
     @Override
     public boolean selectRow(long timestampMs, long sequence) {
       group.searchCost++;
+      group.readRowCount++;
       return lookup.addStoredKey(group, timestampMs, sequence);
     }
 
@@ -59,7 +66,9 @@ final class SegmentSearch {
     @Override
     public boolean skipRows(int rowCount, long minSequence, long maxSequence) {
       group.searchCost += rowCount / SKIPPED_ROWS_PER_COST;
-      return lookup.addStoredSequences(group, minSequence, maxSequence);
+      boolean skipped = lookup.addStoredSequences(group, minSequence, maxSequence);
+      group.readRowCount += skipped ? rowCount : 0;
+      return skipped;
     }
   }
 
@@ -127,6 +136,7 @@ final class SegmentSearch {
           long formerCost = group.searchCost;
           readSeries(reader, segment, group);
           cost += (int) (group.searchCost - formerCost);
+          limitRecentSegments(group);
         }
       }
     }
@@ -136,6 +146,14 @@ final class SegmentSearch {
           && (group.gap == null || group.gap.isEmpty())) {
         cache.admitSeries(group.series, lookup.listKeyKinds(group));
       }
+    }
+  }
+
+  private void limitRecentSegments(ReadingLookup.SeriesProbes group) {
+    if (pass != Pass.NEAR_TIMESTAMPS) {
+      group.readRowCount = 0;
+    } else if (group.readRowCount >= RECENT_ROW_COUNT) {
+      group.recentSegmentCount = Math.min(group.recentSegmentCount, newerSegmentCount + 1);
     }
   }
 
@@ -193,7 +211,7 @@ final class SegmentSearch {
   private boolean seeksKeys(ReadingLookup.SeriesProbes group) {
     return pass != Pass.OWN_TIMESTAMPS
         && group.hasSequences
-        && (lookup.searchesAllKeys(group) || newerSegmentCount < RECENT_SEGMENT_COUNT);
+        && (lookup.searchesAllKeys(group) || newerSegmentCount < group.recentSegmentCount);
   }
 
   private boolean needsSegment(ReadingLookup.SeriesProbes group, Segment segment) {
@@ -240,6 +258,7 @@ final class SegmentSearch {
         output -> {
           boolean hasRows = source.readRows(output);
           group.searchCost += output.getCount();
+          group.readRowCount += output.getCount();
           lookup.addStoredRows(group, output);
           return hasRows;
         },

@@ -77,6 +77,7 @@ class SegmentSearchTest {
   private final SegmentOpener opener = segment -> new SegmentReader(files, segment.getFileName());
   private final Rows unsealedRows = new Rows();
   private SegmentCatalog catalog = SegmentCatalog.EMPTY;
+  private int rowsPerSegment = ROWS_PER_SEGMENT;
 
   private void saveReading(Reading reading) {
     long batch = catalog.lastSealedBatch() + 1;
@@ -88,7 +89,7 @@ class SegmentSearchTest {
         reading.sequence,
         Rows.ABSENT,
         reading.value);
-    if (unsealedRows.getCount() == ROWS_PER_SEGMENT) {
+    if (unsealedRows.getCount() == rowsPerSegment) {
       WireWriter output = new WireWriter();
       Segment segment =
           SegmentWriter.writeSegment(
@@ -172,6 +173,22 @@ class SegmentSearchTest {
             catalog.applyEdit(
                 CatalogEdit.createReplacement(List.of(oldest), oldest.withLost(true))));
     assertThat(findGap(traffic.createReading(1)).isEmpty()).isTrue();
+  }
+
+  @Test
+  void usedKeysAreSoughtInTheSegmentsOfTheNewest36000Readings() {
+    rowsPerSegment = 10_000;
+    IntStream.range(0, 100_000)
+        .forEach(index -> saveReading(new Reading(0, index, NOW_MS - DAY_MS + index, index)));
+    KeyCache cache = new KeyCache(0);
+
+    ReadingLookup recent = searchSegments(List.of(new Reading(0, 60_000, NOW_MS, 0)), cache);
+    ReadingLookup restart = searchSegments(List.of(new Reading(0, 1, NOW_MS, 0)), cache);
+    Reading resend = new Reading(0, 1, NOW_MS - DAY_MS + 1, 1);
+
+    assertThat(recent.hasFact(0, Fact.SAME_KEY)).isTrue();
+    assertThat(restart.listSeries().getFirst().readRowCount).isEqualTo(40_000);
+    assertThat(searchSegments(List.of(resend), cache).hasFact(0, Fact.EQUAL)).isTrue();
   }
 
   private SeriesGap findGap(Reading probe) {

@@ -116,6 +116,19 @@ class SegmentTest {
     return rows;
   }
 
+  /** Each series counts up, and rarely skips a sequence or restarts. */
+  private static Rows createCounterRows(SplittableRandom random) {
+    Rows rows = new Rows();
+    for (long series = 0; series < 20; series++) {
+      long sequence = random.nextLong(1_000_000);
+      for (int row = 0, count = 1 << random.nextInt(11); row < count; row++) {
+        sequence = random.nextInt(500) == 0 ? random.nextLong(1_000_000) : sequence + 1;
+        rows.addRow(series, row, random.nextLong(100_000), 0, sequence);
+      }
+    }
+    return rows;
+  }
+
   static IntStream listSeeds() {
     return IntStream.range(0, 60);
   }
@@ -123,7 +136,8 @@ class SegmentTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void aSelectorGetsTheBoundsOfTheSequencesThatItMaySkip(int seed) {
-    Rows rows = createRandomRows(new SplittableRandom(seed));
+    SplittableRandom random = new SplittableRandom(seed);
+    Rows rows = seed % 2 == 0 ? createRandomRows(random) : createCounterRows(random);
     SegmentReader reader = new SegmentReader(files, writeSegment(new RowSorter(rows)));
     List<List<Long>> bounds = new ArrayList<>();
     RowSelector selector =
