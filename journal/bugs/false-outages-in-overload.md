@@ -28,6 +28,9 @@ Logging losses beside the waiting tick was rejected: they derive from the applie
 **Wrong guesses.** That a router confirmed the destination for 38 s while readings waited at a slow origin. That search found [three shorter errors](moved-meter-fresh-behind-feed.md). A first workload with only slow nodes and paths passed 70 seeds.
 A storm of 120,000 meters on five shared cores finished no change, and so showed nothing.
 
+**The storm again.** On 511e2ddc, three runs with a lag p99 of 2.1, 1.3 and 0.6 s each recorded exactly the 300,091 outages. In the third, one transformer had 120 of its 149 dark meters in `outages` after 12 s.
+The paused timeout was the log's, which restarts after each loss of a feed. The list now has its own; `MovedOutageTest.aMoveAfterAShortLossOfTheFeedDoesNotDelayTheOutageList`.
+
 **Cost.** A silent outage is logged later by the length of its meter's freeze, with the same start, so a meter that falls silent in an interrupted move is listed only after it. Commits that take over 3 s count as unknown time. A moved meter takes about 100 bytes until its timeout has passed.
 
 **Tests.** `MovedOutageTest.aLongFreezeIsUnknownTimeAfterAFailoverOfTheDestination` and `aLongFreezeStartsNoOutageOfAMeterWithoutAFeed`; `CapturedTransitionTest.aStallOfAllDisksIsAGapAndNoOutage`. Without the fix, 8 of the first 53 seeds of the new workload `overload` fail with `FALSE_OUTAGE`.

@@ -20,49 +20,61 @@ public final class SourceFreezes {
    *
    * @param startMs a Unix time
    * @param remainingMs what was left of the silence timeout at {@code startMs}
+   * @param undecidedMs the same for the event log, whose timeout restarts after a loss or a gap
    * @param releaseMs an owner time, or {@link #NOT_RELEASED}
    * @param imported whether the source has arrived in this partition since {@code startMs}
    */
-  public record Freeze(long startMs, long remainingMs, long releaseMs, boolean imported) {
+  public record Freeze(
+      long startMs, long remainingMs, long undecidedMs, long releaseMs, boolean imported) {
     WireWriter write(WireWriter output) {
       return output
           .writeVarLong(startMs)
           .writeVarLong(remainingMs)
+          .writeVarLong(undecidedMs)
           .writeVarLong(releaseMs)
           .writeBoolean(imported);
     }
 
     static Freeze read(WireReader input) {
       return new Freeze(
-          input.readVarLong(), input.readVarLong(), input.readVarLong(), input.readBoolean());
+          input.readVarLong(),
+          input.readVarLong(),
+          input.readVarLong(),
+          input.readVarLong(),
+          input.readBoolean());
     }
 
     Freeze withImported(boolean newImported) {
-      return new Freeze(startMs, remainingMs, NOT_RELEASED, newImported);
+      return new Freeze(startMs, remainingMs, undecidedMs, NOT_RELEASED, newImported);
     }
 
-    long getTimeoutEndMs() {
-      return releaseMs == NOT_RELEASED ? Long.MAX_VALUE : releaseMs + remainingMs;
+    long computeEndMs(long timeoutMs) {
+      return releaseMs == NOT_RELEASED ? Long.MAX_VALUE : releaseMs + timeoutMs;
     }
   }
 
   private final SortedMap<Integer, Freeze> freezes = new TreeMap<>();
 
   /** A source that is frozen already keeps its times. */
-  public void startFreeze(int handle, long unixMs, long remainingMs) {
+  public void startFreeze(int handle, long unixMs, long remainingMs, long undecidedMs) {
     freezes.compute(
         handle,
         (_, freeze) ->
             freeze != null && freeze.releaseMs() == NOT_RELEASED
                 ? freeze.withImported(false)
-                : new Freeze(unixMs, remainingMs, NOT_RELEASED, false));
+                : new Freeze(unixMs, remainingMs, undecidedMs, NOT_RELEASED, false));
   }
 
   public void endFreeze(int handle, long timeMs) {
     freezes.computeIfPresent(
         handle,
         (_, freeze) ->
-            new Freeze(freeze.startMs(), freeze.remainingMs(), Math.max(1, timeMs), false));
+            new Freeze(
+                freeze.startMs(),
+                freeze.remainingMs(),
+                freeze.undecidedMs(),
+                Math.max(1, timeMs),
+                false));
   }
 
   /**
@@ -71,7 +83,17 @@ public final class SourceFreezes {
    */
   public long getTimeoutEndMs(int handle) {
     Freeze freeze = freezes.get(handle);
-    return freeze == null || freeze.remainingMs() == 0 ? 0 : freeze.getTimeoutEndMs();
+    return freeze == null || freeze.remainingMs() == 0
+        ? 0
+        : freeze.computeEndMs(freeze.remainingMs());
+  }
+
+  /** Like {@link #getTimeoutEndMs}, for the event log. It is never earlier. */
+  public long getDecisionMs(int handle) {
+    Freeze freeze = freezes.get(handle);
+    return freeze == null || freeze.undecidedMs() == 0
+        ? 0
+        : freeze.computeEndMs(freeze.undecidedMs());
   }
 
   /** Returns 0 unless the source is frozen, or was released recently. */
@@ -96,7 +118,7 @@ public final class SourceFreezes {
   }
 
   void removeExpiredFreezes(long timeMs) {
-    freezes.values().removeIf(freeze -> freeze.getTimeoutEndMs() < timeMs);
+    freezes.values().removeIf(freeze -> freeze.computeEndMs(freeze.undecidedMs()) < timeMs);
   }
 
   void writeSnapshot(WireWriter output) {

@@ -238,6 +238,22 @@ class MovedOutageTest {
   }
 
   @Test
+  void aMoveAfterAShortLossOfTheFeedDoesNotDelayTheOutageList() {
+    OutageFixture fixture = createFixture(true);
+    fixture.valuesByMeter.remove("M10");
+    fixture.grid.runForMs(3_000);
+    fixture.otherGateway.paused = true;
+    fixture.grid.runForMs(1_500);
+    fixture.otherGateway.paused = false;
+    fixture.grid.runForMs(500);
+    fixture.grid.placeMeter("M10", "T3");
+    fixture.grid.applyTopology();
+    fixture.grid.runForMs(2_000);
+
+    assertThat(fixture.readField("T3", "dark_meter_count")).isOne();
+  }
+
+  @Test
   void aMoveDoesNotRestartTheSilenceTimeout() {
     OutageFixture fixture = createFixture(true);
     long startMs = fixture.grid.getNowMs();

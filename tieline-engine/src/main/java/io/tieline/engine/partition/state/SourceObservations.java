@@ -39,17 +39,14 @@ public record SourceObservations(ActorGraph graph) {
 
   /** Returns whether the source's silence may still be that of its feed, partition or move. */
   public boolean isSilenceUndecided(int handle) {
-    return graph.getSources().isUnreachable(handle)
-        || graph.getWallClockMs() < getObservedSinceMs(handle) + graph.getSilenceTimeoutMs(handle)
-        || graph.getTimeMs() < graph.getRecording().getFreezes().getTimeoutEndMs(handle);
+    return graph.getSources().isUnreachable(handle) || getUndecidedMs(handle) > 0;
   }
 
-  /** Returns for how long the source must remain silent before that is decided. */
-  long getRemainingSilenceMs(int handle) {
-    long startMs = Math.max(getObservedSinceMs(handle), getLastArrivalMs(handle));
-    long remainingMs = startMs + graph.getSilenceTimeoutMs(handle) - graph.getWallClockMs();
-    long pausedEndMs = graph.getRecording().getFreezes().getTimeoutEndMs(handle);
-    return Math.max(0, Math.max(remainingMs, pausedEndMs - graph.getTimeMs()));
+  /** Returns for how long {@link #isSilenceUndecided} holds for a reachable source. */
+  long getUndecidedMs(int handle) {
+    long endMs = getObservedSinceMs(handle) + graph.getSilenceTimeoutMs(handle);
+    long decisionMs = graph.getRecording().getFreezes().getDecisionMs(handle);
+    return Math.max(endMs - graph.getWallClockMs(), decisionMs - graph.getTimeMs());
   }
 
   /** Returns the time from which a source that is behind a lost feed counts as unknown here. */

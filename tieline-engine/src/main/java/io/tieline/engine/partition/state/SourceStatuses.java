@@ -196,8 +196,15 @@ final class SourceStatuses {
   void pauseSilenceTimeout(int handle) {
     if (sweep.hasFormat5Rules) {
       long remainingMs =
-          isKnownZero(handle) ? 0 : new SourceObservations(graph).getRemainingSilenceMs(handle);
-      graph.getRecording().getFreezes().startFreeze(handle, graph.getWallClockMs(), remainingMs);
+          isKnownZero(handle) || !sources.isReporting(handle)
+              ? 0
+              : Math.max(0, getReportDeadlineMs(handle) - graph.getTimeMs());
+      long undecidedMs =
+          Math.max(remainingMs, new SourceObservations(graph).getUndecidedMs(handle));
+      graph
+          .getRecording()
+          .getFreezes()
+          .startFreeze(handle, graph.getWallClockMs(), remainingMs, undecidedMs);
       lowerViewDeadline(handle);
     }
   }
