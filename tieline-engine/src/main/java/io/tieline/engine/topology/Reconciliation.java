@@ -195,8 +195,10 @@ final class Reconciliation {
           if (hasChanged(whole)) {
             throw new AdminException(CHANGED_MESSAGE);
           }
-          return admin.computeInBackground(
-              () -> new ConflictMerger(whole, missedEdits).createPlan(brokenChanges));
+          return MissedEdits.readBothHistories(missedEdits.values())
+              .thenCompose(edits ->
+                  admin.computeInBackground(
+                      () -> new ConflictMerger(whole, missedEdits).createPlan(brokenChanges, edits)));
         });
   }
 

@@ -3,19 +3,12 @@ package io.tieline.testkit.topology;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.api.ActorAddress;
-import io.tieline.api.Graph;
-import io.tieline.api.ViewDefinition;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.LossAcknowledgement;
-import io.tieline.grid.topology.GridGraph;
-import io.tieline.grid.topology.Topology;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -72,27 +65,7 @@ final class ConflictMergeTest {
     cluster.getNetwork().heal();
     fixture.world.runFor(15_000 * MS);
 
-    Graph merged =
-        cluster.waitForResult(topology.createEditor("c").readTopology()).toCompleteGraph();
-    Topology grid = GridGraph.extractTopology(merged);
-    assertThat(grid.transformers())
-        .allMatch(transformer ->
-            !transformer.substationId().isEmpty() && !transformer.regionId().isEmpty());
-    assertThat(grid.transformers().stream().flatMap(transformer -> transformer.meterIds().stream()))
-        .hasSize(24)
-        .doesNotHaveDuplicates();
-    Map<ActorAddress, Long> masks =
-        GridDraft.computeMasks(GridGraph.build(grid, GridDraft.SITES, Map.of()));
-    assertThat(GridDraft.computeMasks(merged)).containsAllEntriesOf(masks);
-    for (ViewDefinition view : merged.views()) {
-      String address = view.address().toString();
-      assertThat(topology.getSnapshot("c", address).getField("meter_count"))
-          .as(address)
-          .isEqualTo(Long.bitCount(masks.getOrDefault(view.address(), 0L)));
-      assertThat(topology.getFreshness("c", address).status())
-          .as(address)
-          .isNotEqualTo(ViewStatus.STALE);
-    }
+    assertThat(topology.checkMergedTopology()).hasSize(24);
   }
 
   private void applyChange(String change, String site) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.replica.PartitionState;
@@ -13,6 +14,8 @@ import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.actors.GridTypes;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.Freshness;
@@ -357,6 +360,34 @@ final class TopologyFixture {
         readings.checkMeter(meter, getGateway(meter).allowsExpiry);
       }
     }
+  }
+
+  /**
+   * Checks that the cluster's topology is that of a valid file, and that each view counts its
+   * meters once and is not stale. Returns the ids of all meters.
+   */
+  List<String> checkMergedTopology() {
+    Graph merged = cluster.waitForResult(createEditor("c").readTopology()).toReconciledGraph();
+    Topology grid = GridGraph.extractTopology(merged);
+    assertThat(grid.transformers())
+        .allMatch(transformer ->
+            !transformer.substationId().isEmpty() && !transformer.regionId().isEmpty());
+    List<String> meterIds =
+        grid.transformers().stream().flatMap(member -> member.meterIds().stream()).toList();
+    assertThat(meterIds).doesNotHaveDuplicates();
+    Map<ActorAddress, Long> masks =
+        GridDraft.computeMasks(GridGraph.build(grid, GridDraft.SITES, settings));
+    assertThat(GridDraft.computeMasks(merged)).containsAllEntriesOf(masks);
+    for (ViewDefinition view : merged.views()) {
+      String address = view.address().toString();
+      assertThat(getSnapshot("c", address).getField("meter_count"))
+          .as(address)
+          .isEqualTo(Long.bitCount(masks.getOrDefault(view.address(), 0L)));
+      assertThat(getFreshness("c", address).status())
+          .as("%s: %s", address, getFreshness("c", address))
+          .isNotEqualTo(ViewStatus.STALE);
+    }
+    return meterIds;
   }
 
   private void checkUpdate(String site, ViewSubscription subscription) {

@@ -261,10 +261,14 @@ public final class ArchiveClient {
 
   /** The result is empty if a part of the change has been evicted. */
   public CompletableFuture<Optional<PartitionEdit>> readEdit(ArchiveKey change, int partitionId) {
-    return editsByKey
-        .computeIfAbsent(change, this::readEdits)
+    return readChange(change)
         .thenApply(
             edits -> edits.stream().filter(edit -> edit.partitionId() == partitionId).findFirst());
+  }
+
+  /** Returns the edits of all partitions of {@code change}; none if it has been evicted. */
+  public CompletableFuture<List<PartitionEdit>> readChange(ArchiveKey change) {
+    return editsByKey.computeIfAbsent(change, this::readEdits);
   }
 
   private CompletableFuture<List<PartitionEdit>> readEdits(ArchiveKey change) {

@@ -25,7 +25,8 @@ final class GraphRebuilder {
 
   /**
    * Returns {@code merged} with the application's links, and places the views that it adds in
-   * {@code partitionIds}. No view moves. None is removed either, since it may have a rule.
+   * {@code partitionIds}. No view moves. None is removed either, since it may have a rule. The
+   * application alone defines a view of {@code merged} that has no partition, or omits it.
    */
   static Graph rebuildGraph(Graph merged, ClusterMap map, Map<ActorAddress, Integer> partitionIds) {
     ClusterSettings settings = map.getSettings();
@@ -38,9 +39,14 @@ final class GraphRebuilder {
         .forEach(view -> views.put(view.address(), view));
     Set<ActorAddress> rebuiltViews = Set.copyOf(views.keySet());
     for (ViewDefinition view : merged.views()) {
+      if (!partitionIds.containsKey(view.address())) {
+        continue;
+      }
       ViewDefinition rebuilt = views.get(view.address());
       List<ActorAddress> inputs = new ArrayList<>(rebuilt == null ? List.of() : rebuilt.inputs());
-      view.inputs().stream().filter(input -> !rebuiltViews.contains(input)).forEach(inputs::add);
+      view.inputs().stream()
+          .filter(input -> !rebuiltViews.contains(input) && partitionIds.containsKey(input))
+          .forEach(inputs::add);
       views.put(
           view.address(),
           new ViewDefinition(

@@ -5,6 +5,7 @@ import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.EditRecovery;
+import io.tieline.engine.partition.change.LinkChanges;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.SiteLink;
@@ -18,7 +19,6 @@ import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -78,8 +78,12 @@ public final class ConflictMerger {
     partitionIds = duplicates.remainder.locateViews();
   }
 
-  /** Throws {@link io.tieline.protocol.admin.AdminException} if a site is unreachable. */
-  public TopologyPlan createPlan(Set<ArchiveKey> brokenChanges) {
+  /**
+   * Throws {@link io.tieline.protocol.admin.AdminException} if a site is unreachable.
+   *
+   * @param allEdits the result of {@link MissedEdits#readBothHistories}
+   */
+  public TopologyPlan createPlan(Set<ArchiveKey> brokenChanges, List<PartitionEdit> allEdits) {
     duplicates
         .remainder
         .toCompleteGraph()
@@ -103,7 +107,7 @@ public final class ConflictMerger {
     lostViews.forEach(this::restoreView);
     return TopologyPlanner.planRemoval(
         duplicates,
-        SourceRelinker.addSources(linkViews(), viewsByLostSource),
+        SourceRelinker.addSources(linkViews(allEdits), viewsByLostSource),
         partitionIds,
         assembler -> {
           assembler.supersedeEdits(edits, brokenChanges);
@@ -155,48 +159,23 @@ public final class ConflictMerger {
   }
 
   /**
-   * Adds the links of the restored views and of the obsolete copies. An input that has a parent of
-   * the same type keeps that one, so that it counts once.
+   * Gives each view the parents that it has in either history, so that no source is missing from
+   * an ancestor. A link that a change removed is used only if that history also removed its input.
    */
-  private Graph linkViews() {
-    Set<Map.Entry<ActorAddress, String>> parentTypes = new HashSet<>();
-    for (ViewDefinition view : targetViews.values()) {
-      view.inputs().forEach(input -> parentTypes.add(Map.entry(input, view.address().type())));
+  private Graph linkViews(List<PartitionEdit> allEdits) {
+    ParentLinker linker = new ParentLinker(current.map().getSettings(), targetViews.values());
+    linker.addCandidates(current.partitions().keySet().stream().flatMap(this::listLinksOfKeptViews));
+    linker.addCandidates(lostLinksByPartition.values().stream().flatMap(List::stream));
+    Set<ActorAddress> removedActors = new HashSet<>();
+    allEdits.forEach(edit -> removedActors.addAll(edit.listRemovedActors()));
+    for (PartitionEdit edit : allEdits.reversed()) {
+      LinkChanges changes = edit.linkChanges();
+      linker.addParameters(edit.views());
+      linker.addCandidates(
+          Stream.concat(changes.removedLinks().stream(), changes.removedSiteLinks().stream())
+              .filter(link -> removedActors.contains(link.input())));
     }
-    Map<ActorAddress, List<ActorAddress>> addedInputs =
-        Stream.concat(
-                lostLinksByPartition.values().stream()
-                    .flatMap(List::stream)
-                    .filter(link ->
-                        lostViews.containsKey(link.input())
-                            || lostViews.containsKey(link.parent())),
-                current.partitions().keySet().stream().flatMap(this::listLinksOfKeptViews))
-            .filter(link ->
-                targetViews.containsKey(link.input())
-                    && !parentTypes.contains(Map.entry(link.input(), link.parent().type())))
-            .distinct()
-            .collect(
-                Collectors.groupingBy(
-                    SiteLink::parent, Collectors.mapping(SiteLink::input, Collectors.toList())));
-    return new Graph(
-        targetViews.values().stream()
-            .sorted(
-                Comparator.comparingInt(
-                    view -> current.map().getSettings().findTypeIndex(view.address().type())))
-            .map(view ->
-                new ViewDefinition(
-                    view.address(),
-                    view.site(),
-                    view.placementPath(),
-                    view.parameters(),
-                    view.sourceType(),
-                    view.sourceIds(),
-                    Stream.concat(
-                            view.inputs().stream(),
-                            addedInputs.getOrDefault(view.address(), List.of()).stream())
-                        .toList(),
-                    view.attributes()))
-            .toList());
+    return linker.createGraph();
   }
 
   private Stream<SiteLink> listLinksOfKeptViews(Integer partitionId) {

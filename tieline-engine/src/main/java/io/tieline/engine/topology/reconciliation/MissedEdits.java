@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +39,7 @@ public final class MissedEdits {
   private final List<Entry> collidingEntries = new ArrayList<>();
 
   private final List<PartitionEdit> concurrentEdits = new ArrayList<>();
+  private final Set<ArchiveKey> concurrentChanges = new LinkedHashSet<>();
   private final Set<Long> followedEdits = new HashSet<>();
   private final Set<Long> followedTransfers = new HashSet<>();
   private final List<Export> exports = new ArrayList<>();
@@ -84,6 +87,26 @@ public final class MissedEdits {
         .flatMap(missed -> missed.listEdits().stream())
         .sorted(Comparator.comparingLong(edit -> edit.versions().editVersion()))
         .toList();
+  }
+
+  /**
+   * Reads the lost and the concurrent changes of {@code partitions}, oldest first. The result also
+   * has the edits of the partitions that have missed nothing.
+   */
+  public static CompletableFuture<List<PartitionEdit>> readBothHistories(
+      Collection<MissedEdits> partitions) {
+    Map<ArchiveKey, ArchiveClient> archives = new LinkedHashMap<>();
+    for (MissedEdits missed : partitions) {
+      Stream.concat(missed.listChanges().stream(), missed.concurrentChanges.stream())
+          .forEach(change -> archives.put(change, missed.archive));
+    }
+    return AdminClient.runForEach(
+            List.copyOf(archives.entrySet()), entry -> entry.getValue().readChange(entry.getKey()))
+        .thenApply(changes ->
+            changes.stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingLong(edit -> edit.versions().editVersion()))
+                .toList());
   }
 
   /** Returns the archived chunks of all {@code partitions}, oldest first. */
@@ -250,13 +273,14 @@ public final class MissedEdits {
     PartitionEdit edit = entry.edit();
     List<ArchiveKey> missedChanges = listChanges();
     long commonVersion = listEdits().getFirst().baseVersions().editVersion();
-    return AdminClient.runForEach(
-            archive.listLaterChanges(partitionId, commonVersion).stream()
-                .filter(other ->
-                    (masked || other.version() <= applied.editVersion())
-                        && !missedChanges.contains(other))
-                .toList(),
-            other -> archive.readEdit(other, partitionId))
+    List<ArchiveKey> otherChanges =
+        archive.listLaterChanges(partitionId, commonVersion).stream()
+            .filter(other ->
+                (masked || other.version() <= applied.editVersion())
+                    && !missedChanges.contains(other))
+            .toList();
+    concurrentChanges.addAll(otherChanges);
+    return AdminClient.runForEach(otherChanges, other -> archive.readEdit(other, partitionId))
         .thenApply(others -> {
           for (PartitionEdit other : others.stream().flatMap(Optional::stream).toList()) {
             concurrentEdits.add(other);
