@@ -197,8 +197,8 @@ final class Reconciliation {
           }
           return MissedEdits.readBothHistories(missedEdits.values())
               .thenCompose(edits ->
-                  admin.computeInBackground(
-                      () -> new ConflictMerger(whole, missedEdits).createPlan(brokenChanges, edits)));
+                  admin.computeInBackground(() ->
+                      new ConflictMerger(whole, missedEdits).createPlan(brokenChanges, edits)));
         });
   }
 

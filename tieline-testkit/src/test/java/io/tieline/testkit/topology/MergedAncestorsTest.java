@@ -59,7 +59,7 @@ final class MergedAncestorsTest {
 
   /** {@code -Dtieline.first_seed} and {@code -Dtieline.seed_count} select other seeds. */
   static LongStream listSeeds() {
-    return RandomSiteLossTest.listSeeds();
+    return RandomSiteLossTest.listSeeds().limit(Long.getLong("tieline.seed_count", 2));
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -159,12 +159,13 @@ public final class ConflictMerger {
   }
 
   /**
-   * Gives each view the parents that it has in either history, so that no source is missing from
-   * an ancestor. A link that a change removed is used only if that history also removed its input.
+   * Gives each view the parents that it has in either history, so that no source is missing from an
+   * ancestor. A link that a change removed is used only if that history also removed its input.
    */
   private Graph linkViews(List<PartitionEdit> allEdits) {
     ParentLinker linker = new ParentLinker(current.map().getSettings(), targetViews.values());
-    linker.addCandidates(current.partitions().keySet().stream().flatMap(this::listLinksOfKeptViews));
+    linker.addCandidates(
+        current.partitions().keySet().stream().flatMap(this::listLinksOfKeptViews));
     linker.addCandidates(lostLinksByPartition.values().stream().flatMap(List::stream));
     Set<ActorAddress> removedActors = new HashSet<>();
     allEdits.forEach(edit -> removedActors.addAll(edit.listRemovedActors()));

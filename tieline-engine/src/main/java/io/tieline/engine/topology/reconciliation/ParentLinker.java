@@ -80,7 +80,8 @@ final class ParentLinker {
 
   private void linkParents(
       ViewDefinition input, List<ActorAddress> parents, List<ViewDefinition> queue) {
-    if (parents.isEmpty() || !parentTypes.add(Map.entry(input.address(), parents.getFirst().type()))) {
+    if (parents.isEmpty()
+        || !parentTypes.add(Map.entry(input.address(), parents.getFirst().type()))) {
       return;
     }
     for (ActorAddress parent : parents) {
