@@ -2,6 +2,9 @@ package io.tieline.connectors;
 
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -10,44 +13,137 @@ import org.jspecify.annotations.Nullable;
 /**
  * The batches of one connection of an {@link MqttDeferralSession}: those that are published and
  * have not arrived, and the oldest that have. Thread-safe.
+ *
+ * <p>A batch is confirmed by its arrival, because a broker may drop a message that it has accepted.
+ * HiveMQ, however, withholds a session's new messages while any is unacknowledged. For such a
+ * broker the PUBACK confirms a batch, provided that the session's queue had room for it.
  */
 final class DeferredBatches {
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
   record Batch(long id, byte[] payload, Runnable acknowledgement) {}
 
+  /**
+   * {@code precedingCount} is the number of batches that had arrived, if any of them was
+   * unacknowledged, and otherwise 0.
+   */
+  private record Publication(int byteCount, long precedingCount, boolean fitsQueue) {}
+
+  /** A race in a withholding broker can deliver a single batch early. */
+  private static final int MIN_PIPELINING_SCORE = 3;
+
   private final int maxBytes;
+  private final int maxDepth;
+  private final int maxUnknownDepthGrowth;
   private final Set<Long> unconfirmedIds = new HashSet<>();
+
+  /** By batch id, in order: the publications that have not arrived. */
+  private final SequencedMap<Long, Publication> publications = new LinkedHashMap<>();
+
+  /** The publications that a PUBACK has confirmed. */
+  private final Set<Long> withheldIds = new HashSet<>();
+
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private final MqttAcknowledgements acknowledgements = new MqttAcknowledgements();
   private long usedBytes;
+  private long withheldBytes;
+  private long publishedCount;
+  private long receivedCount;
+  private int droppedCount;
+  private long acknowledgedCount;
+
+  /** The batches that arrived while an earlier one was unacknowledged, minus those that waited. */
+  private long pipeliningScore;
+
+  /** Whether the batches of earlier connections have all arrived. */
+  private boolean depthKnown;
+
   private boolean skipping;
   private boolean closed;
 
+  /** No PUBACK confirms a batch. */
   DeferredBatches(int maxBytes) {
-    this.maxBytes = maxBytes;
+    this(maxBytes, 0, 0);
   }
 
-  /** Must precede the batch's publication. */
-  synchronized void expectBatch(long batchId) {
+  /**
+   * A PUBACK confirms a batch only up to a queue depth of {@code maxDepth}. While batches of
+   * earlier connections may be withheld, this one may also have added at most {@code
+   * maxUnknownDepthGrowth} to the depth.
+   */
+  DeferredBatches(int maxBytes, int maxDepth, int maxUnknownDepthGrowth) {
+    this.maxBytes = maxBytes;
+    this.maxDepth = maxDepth;
+    this.maxUnknownDepthGrowth = maxUnknownDepthGrowth;
+  }
+
+  /** Must precede the publication of {@code payload}. */
+  synchronized void expectBatch(byte[] payload) {
+    long batchId = DeferredBatchCodec.readBatchId(payload);
+    publishedCount++;
+    boolean fitsQueue =
+        getDepth() < maxDepth
+            && (depthKnown || publishedCount - acknowledgedCount <= maxUnknownDepthGrowth);
     unconfirmedIds.add(batchId);
+    long precedingCount = receivedCount > acknowledgedCount ? receivedCount : 0;
+    publications.put(batchId, new Publication(payload.length, precedingCount, fitsQueue));
     notifyAll();
+  }
+
+  /** Records a PUBACK that reports success. */
+  synchronized void recordAcceptance(long batchId) {
+    Publication publication = publications.get(batchId);
+    if (publication != null
+        && publication.fitsQueue()
+        && receivedCount > acknowledgedCount
+        && pipeliningScore < MIN_PIPELINING_SCORE
+        && unconfirmedIds.remove(batchId)) {
+      withheldIds.add(batchId);
+      withheldBytes += publication.byteCount();
+    }
   }
 
   synchronized int countUnconfirmedBatches() {
     return unconfirmedIds.size();
   }
 
+  /** Stops waiting for the unconfirmed batches, and returns their ids. */
   synchronized Set<Long> removeUnconfirmedIds() {
     Set<Long> ids = Set.copyOf(unconfirmedIds);
     unconfirmedIds.clear();
+    // They may still arrive, so they count toward the depth, up to a bound above any maxDepth.
+    if (publications.size() > MqttSource.RECEIVE_MAXIMUM) {
+      publications.keySet().removeAll(ids);
+    }
     return ids;
+  }
+
+  /** Returns the number of batches that the broker is known to hold, or may yet deliver. */
+  synchronized long getDepth() {
+    return receivedCount - acknowledgedCount + publications.size();
+  }
+
+  /** Returns the size of the confirmed batches that have not arrived. */
+  synchronized long getWithheldBytes() {
+    return withheldBytes;
+  }
+
+  /** Returns how many confirmed batches were found missing since the last call. */
+  synchronized int pollDroppedCount() {
+    int count = droppedCount;
+    droppedCount = 0;
+    return count;
   }
 
   /**
    * Confirms a batch, and waits for space. If an expected batch may follow, it skips this and all
    * later ones instead. They stay unacknowledged, so the next connection gets them again.
+   *
+   * @param acknowledgementFactory returns the task that acknowledges the batch; those tasks run in
+   *     the order of arrival, and must not block
    */
   synchronized void addBatch(byte[] payload, Supplier<Runnable> acknowledgementFactory) {
     long batchId = DeferredBatchCodec.readBatchId(payload);
+    removePublications(batchId);
     try {
       while (!skipping && usedBytes >= maxBytes && unconfirmedIds.isEmpty()) {
         wait();
@@ -55,12 +151,42 @@ final class DeferredBatches {
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
+    receivedCount++;
     unconfirmedIds.remove(batchId);
     skipping |= usedBytes >= maxBytes;
     if (!skipping) {
       usedBytes += payload.length;
-      batches.add(new Batch(batchId, payload, acknowledgementFactory.get()));
+      Runnable acknowledgement = acknowledgementFactory.get();
+      MqttAcknowledgements.Receipt receipt =
+          acknowledgements.addMessage(() -> {
+            acknowledgement.run();
+            acknowledgedCount++;
+          });
+      batches.add(new Batch(batchId, payload, () -> completeBatch(receipt)));
     }
+  }
+
+  /** Removes the publications up to the one that has arrived. The broker keeps their order. */
+  private void removePublications(long arrivedId) {
+    Publication arrived = publications.get(arrivedId);
+    if (arrived == null) {
+      return;
+    }
+    depthKnown = true;
+    if (arrived.precedingCount() > 0) {
+      pipeliningScore += arrived.precedingCount() > acknowledgedCount ? 1 : -1;
+    }
+    while (publications.containsKey(arrivedId)) {
+      Map.Entry<Long, Publication> first = publications.pollFirstEntry();
+      if (withheldIds.remove(first.getKey())) {
+        withheldBytes -= first.getValue().byteCount();
+        droppedCount += first.getKey() == arrivedId ? 0 : 1;
+      }
+    }
+  }
+
+  private synchronized void completeBatch(MqttAcknowledgements.Receipt receipt) {
+    acknowledgements.completeMessage(receipt);
   }
 
   /** Removes and returns the oldest batch, if its id passes {@code idFilter}. */
@@ -75,6 +201,10 @@ final class DeferredBatches {
 
   synchronized boolean isSkipping() {
     return skipping;
+  }
+
+  synchronized boolean isAcknowledgementPending() {
+    return !acknowledgements.isEmpty();
   }
 
   synchronized boolean isClosed() {

@@ -13,7 +13,9 @@ import io.vertx.mqtt.messages.MqttSubAckMessage;
 import io.vertx.mqtt.messages.codes.MqttPubAckReasonCode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -32,7 +34,12 @@ final class MqttDeferralSession {
       DeferredBatches batches,
       Consumer<byte[]> publisher,
       int maxBatchBytes,
-      int maxUnconfirmedCount) {}
+      int maxUnconfirmedCount) {
+    void publishBatch(byte[] payload) {
+      batches.expectBatch(payload);
+      publisher.accept(payload);
+    }
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MqttDeferralSession.class);
   private static final long RECONNECT_DELAY_MS = 1_000;
@@ -53,6 +60,7 @@ final class MqttDeferralSession {
   private final String markTopic;
   private final String topic;
   private final String failureEffect;
+  private final int maxUnknownDepthGrowth;
   private final Vertx vertx = MqttClients.createVertx();
   private final Context context = vertx.getOrCreateContext();
 
@@ -71,10 +79,15 @@ final class MqttDeferralSession {
   // Used by the context only.
   private long maxPacketBytes = MAX_PACKET_BYTES;
   private int largestBatchBytes;
+  private final Map<Integer, Long> batchIdsByPacketId = new HashMap<>();
 
-  /** {@code name} ends the client id and the topic. {@code failureEffect} starts each warning. */
+  /**
+   * {@code name} ends the client id and the topic. {@code failureEffect} starts each warning.
+   * {@code maxUnknownDepthGrowth} is that of {@link DeferredBatches}.
+   */
   MqttDeferralSession(
-      MqttSource.Options options, String markTopic, String name, String failureEffect) {
+      MqttSource.Options options, String markTopic, String name, String failureEffect, int maxUnknownDepthGrowth) {
+    this.maxUnknownDepthGrowth = maxUnknownDepthGrowth;
     this.failureEffect = failureEffect;
     this.options = options;
     this.markTopic = markTopic;
@@ -123,11 +136,11 @@ final class MqttDeferralSession {
     }
     connectNs = System.nanoTime();
     largestBatchBytes = 0;
+    batchIdsByPacketId.clear();
     AtomicInteger requestCount = new AtomicInteger(1);
     pendingRequestCount = requestCount;
     MqttClient client = MqttClient.create(vertx, clientOptions);
-    DeferredBatches batches = new DeferredBatches(MAX_RECEIVED_BYTES);
-    MqttAcknowledgements acknowledgements = new MqttAcknowledgements();
+    DeferredBatches batches = new DeferredBatches(MAX_RECEIVED_BYTES, options.getMaxBatchCount(), maxUnknownDepthGrowth);
     long pingTimerId =
         vertx.setPeriodic(
             MqttClients.PING_INTERVAL_MS,
@@ -143,10 +156,10 @@ final class MqttDeferralSession {
         };
     context.exceptionHandler(cause -> handleException(client, cause));
     client
-        .publishHandler(message -> receiveMessage(client, batches, acknowledgements, message))
+        .publishHandler(message -> receiveMessage(client, batches, message))
         .pingResponseHandler(ignored -> {
-          if (batches.isSkipping() && acknowledgements.isEmpty() && client.isConnected()) {
-            client.disconnect();
+          if (batches.isSkipping() && !batches.isAcknowledgementPending()) {
+            MqttClients.runIfConnected(context, client, client::disconnect);
           }
         })
         .subscribeCompletionHandler(reply -> {
@@ -155,8 +168,11 @@ final class MqttDeferralSession {
         })
         .publishAckMessageHandler(reply -> {
           requestCount.decrementAndGet();
+          Long batchId = batchIdsByPacketId.remove(reply.messageId());
           if (reply.code() != MqttPubAckReasonCode.SUCCESS) {
             reportFailure("the broker answers a publication with " + reply.code());
+          } else if (batchId != null) {
+            batches.recordAcceptance(batchId);
           }
         })
         .exceptionHandler(cause -> LOGGER.debug("the connection '{}' has failed", clientId, cause))
@@ -221,6 +237,7 @@ final class MqttDeferralSession {
     largestBatchBytes = Math.max(largestBatchBytes, payload.length);
     client
         .publish(topic, Buffer.buffer(payload), MqttQoS.AT_LEAST_ONCE, false, false)
+        .onSuccess(packetId -> batchIdsByPacketId.put(packetId, DeferredBatchCodec.readBatchId(payload)))
         .onFailure(cause -> {
           reportFailure(String.valueOf(cause.getMessage()));
           MqttClients.runIfConnected(context, client, client::disconnect);
@@ -237,7 +254,6 @@ final class MqttDeferralSession {
   private void receiveMessage(
       MqttClient client,
       DeferredBatches batches,
-      MqttAcknowledgements acknowledgements,
       MqttPublishMessage message) {
     if (!message.topicName().equals(topic) && !sharesMainSession) {
       sharesMainSession = true;
@@ -252,11 +268,8 @@ final class MqttDeferralSession {
     batches.addBatch(
         message.payload().getBytes(),
         () -> {
-          MqttAcknowledgements.Receipt receipt =
-              acknowledgements.addMessage(MqttClients.createAcknowledgement(client, message));
-          return () ->
-              MqttClients.runIfConnected(
-                  context, client, () -> acknowledgements.completeMessage(receipt));
+          Runnable acknowledgement = MqttClients.createAcknowledgement(client, message);
+          return () -> MqttClients.runIfConnected(context, client, acknowledgement);
         });
   }
 

@@ -11,14 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps stalled messages from filling the main session's window and inbox. It copies their
- * unanswered events to the {@link MqttDeferralSession}, and acknowledges them once every batch has
- * arrived there. A PUBACK would not do, because a broker may drop a message that it has accepted.
- * The source's thread calls every method.
+ * unanswered events to the {@link MqttDeferralSession}, and acknowledges them once {@link DeferredBatches} has confirmed every batch. The source's thread calls every method.
  */
 final class MqttDeferrer {
   static final long STALL_TIMEOUT_NS = 2_000_000_000L;
 
-  /** Applies while a quarter of the window, the inbox or the broker's queue is in use. */
+  /**
+   * Applies while a quarter of the window, the inbox or the broker's queue is in use, or the broker
+   * has sent nothing for this long, not even a mark.
+   */
   static final long SHORT_STALL_TIMEOUT_NS = 250_000_000L;
 
   private static final long CHECK_INTERVAL_NS = 50_000_000L;
@@ -42,6 +43,7 @@ final class MqttDeferrer {
   private long nextBatchId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
   private long nextMessageNumber;
   private long checkNs;
+  private long lastMessageNs;
 
   /** When the oldest message last got its results, or a transfer started. */
   private long progressNs;
@@ -56,6 +58,7 @@ final class MqttDeferrer {
   /** Takes a message whose events are all written. */
   void addMessage(DeferrableMessage message, long nowNs) {
     entries.add(new Entry(nextMessageNumber++, nowNs, message));
+    lastMessageNs = nowNs;
   }
 
   void deferStalledMessages(
@@ -78,7 +81,7 @@ final class MqttDeferrer {
   }
 
   /**
-   * Acknowledges the messages of a transfer whose batches have all arrived. Call this before the
+   * Acknowledges the messages of a transfer whose batches are all confirmed. Call this before the
    * source stops, or the broker sends those messages again without the proof of their arrival time.
    */
   void finishTransfer() {
@@ -96,8 +99,9 @@ final class MqttDeferrer {
       MqttDeferralSession.Connection connection, double queueUsage, long nowNs) {
     double windowUsage =
         (double) (nextMessageNumber - entries.element().number()) / MqttSource.RECEIVE_MAXIMUM;
+    boolean receiving = nowNs - lastMessageNs < SHORT_STALL_TIMEOUT_NS;
     long timeoutNs =
-        Math.max(queueUsage, windowUsage) < 0.25 ? STALL_TIMEOUT_NS : SHORT_STALL_TIMEOUT_NS;
+        receiving && Math.max(queueUsage, windowUsage) < 0.25 ? STALL_TIMEOUT_NS : SHORT_STALL_TIMEOUT_NS;
     if (nowNs - progressNs < timeoutNs || nowNs - entries.element().writtenNs() < timeoutNs) {
       return;
     }
@@ -121,11 +125,8 @@ final class MqttDeferrer {
         && batches.countUnconfirmedBatches() < connection.maxUnconfirmedCount()) {
       long batchId = nextBatchId++;
       groupsByBatchId.put(batchId, running.group());
-      batches.expectBatch(batchId);
       ReceiptProof proof = running.unsentEvents().getLast().delivery().proof;
-      connection
-          .publisher()
-          .accept(
+      connection.publishBatch(
               codec.encodeBatch(
                   batchId, proof, running.unsentEvents(), connection.maxBatchBytes()));
     }

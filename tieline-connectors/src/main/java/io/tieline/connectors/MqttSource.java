@@ -96,6 +96,11 @@ public final class MqttSource implements Source {
       return SourceNames.createFeedName("mqtt/" + clientId, host + ":" + getPort());
     }
 
+    /** Returns how many batches the queue of an {@link MqttDeferralSession} certainly holds. */
+    int getMaxBatchCount() {
+      return Math.min(brokerQueueLimit, RECEIVE_MAXIMUM) / 4 * 3;
+    }
+
     boolean isSecure() {
       return broker.getScheme().equals("mqtts");
     }
@@ -169,7 +174,7 @@ public final class MqttSource implements Source {
                     Warning.DISCARDED_UNKNOWN,
                     1,
                     () -> "events of unknown sources are lost: " + cause),
-            Math.min(options.brokerQueueLimit(), RECEIVE_MAXIMUM) / 4 * 3,
+            options.getMaxBatchCount(),
             inboxBytes,
             System.nanoTime());
     idleFilters =
@@ -182,10 +187,11 @@ public final class MqttSource implements Source {
   public void run() throws IOException, InterruptedException {
     MqttDeferralSession deferralSession =
         new MqttDeferralSession(
-            options, marks.getTopic(), "deferred", "an unreachable site can pause this source");
+            options, marks.getTopic(), "deferred", "an unreachable site can pause this source", 0);
+    // A round must publish before it acknowledges, so this session needs some of the queue's reserve.
     MqttDeferralSession unknownSession =
         new MqttDeferralSession(
-            options, marks.getTopic(), "unknown", "the events of unknown sources are lost");
+            options, marks.getTopic(), "unknown", "the events of unknown sources are lost", options.getMaxBatchCount() / 6);
     MqttDeferrer deferrer =
         new MqttDeferrer(sink.batchCodec, deferralSession::reportFailure, System.nanoTime());
     MqttSession session =
@@ -202,6 +208,7 @@ public final class MqttSource implements Source {
             System.nanoTime());
         if (deferralConnection != null) {
           replayBatches(deferrer, deferralConnection.batches());
+          reportDroppedBatches(deferralConnection.batches().pollDroppedCount());
         }
         if (deferralSession.hasOwnSession()) {
           unknownSession.start();
@@ -255,6 +262,16 @@ public final class MqttSource implements Source {
     subscribed = false;
     unknownBatches.resetTimeout(System.nanoTime());
     marks.onConnected(connected.sessionPresent(), connected.retainAvailable());
+  }
+
+  private void reportDroppedBatches(int batchCount) {
+    if (batchCount > 0) {
+      sink.reportPossibleLoss(
+          Warning.QUEUE_LIMIT,
+          () ->
+              "the broker has dropped %d deferred batches below --broker-queue-limit %d; pass its real limit"
+                  .formatted(batchCount, options.brokerQueueLimit()));
+    }
   }
 
   private void replayBatches(MqttDeferrer deferrer, DeferredBatches batches)

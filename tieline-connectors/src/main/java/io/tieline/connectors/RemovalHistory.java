@@ -39,8 +39,11 @@ final class RemovalHistory {
    */
   private record Mark(long offset, List<Long> topologyVersions) {}
 
-  /** {@code markOffset} belongs to the first mark whose versions include {@code removal}. */
-  private record MarkedRemoval(ActorRemoval removal, long markOffset) {}
+  /**
+   * {@code markOffset} belongs to the first mark whose versions include {@code removal}. The
+   * records from {@code expiryOffset} on were read too many changes later to be the former device's.
+   */
+  private record MarkedRemoval(ActorRemoval removal, long markOffset, long expiryOffset) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RemovalHistory.class);
   private static final Pattern METADATA =
@@ -225,7 +228,13 @@ final class RemovalHistory {
     removals.removeIf(former ->
         former.removal().siteIndex() == removal.siteIndex()
             && former.removal().topologyVersion() == removal.topologyVersion());
-    removals.add(new MarkedRemoval(removal, markOffset));
+    long expiryOffset =
+        loadedMarks.stream()
+            .filter(mark -> removal.isIncludedIn(ActorRemoval.includeEarlierChanges(mark.topologyVersions())))
+            .mapToLong(Mark::offset)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    removals.add(new MarkedRemoval(removal, markOffset, expiryOffset));
   }
 
   /**
@@ -236,7 +245,8 @@ final class RemovalHistory {
     ActorRemoval removal = marked.removal();
     long siteOffset = getProofs(removal.siteIndex()).getProvenOffset(removal.topologyVersion() - 1);
     return Math.max(
-        Math.min(marked.markOffset(), siteOffset), findClusterOffset(removal::getAbsentVersion));
+        Math.min(marked.markOffset(), siteOffset),
+        Math.min(marked.expiryOffset(), findClusterOffset(removal::getAbsentVersion)));
   }
 
   /** Returns the offset below which records were read before any site exceeded its version. */

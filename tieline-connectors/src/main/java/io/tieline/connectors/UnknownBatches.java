@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import io.tieline.runtime.wire.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -16,11 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the MQTT events whose sources the topology lacks, as the unacknowledged batches of a {@link
- * MqttDeferralSession} of their own. An event's message is acknowledged once its batch has arrived
- * there.
+ * MqttDeferralSession} of their own. An event's message is acknowledged once its batch is confirmed.
  *
  * <p>A round writes all batches again, after a topology change or to merge small ones. The events
- * that are still unknown then get new batches, because MQTT acknowledges only in order. Any thread
+ * that are still unknown then get new batches, because MQTT acknowledges only in order. A round that is so slow that the broker's queue fills copies its batches instead, which merges them without the cluster. Any thread
  * may call {@link #createListener} and its result; the source's thread calls the rest.
  */
 final class UnknownBatches {
@@ -52,6 +53,9 @@ final class UnknownBatches {
   private record Transfer(
       List<PendingEvent> events, Deque<PendingEvent> unsentEvents, long topologyRevision) {}
 
+  /** {@code released} is set once the batch is acknowledged, or a copy has taken it over. */
+  private record WrittenBatch(DeferredBatches.Batch batch, AtomicBoolean released) {}
+
   private final DeferredBatchCodec codec;
   private final BatchWriter writer;
   private final Consumer<String> lossListener;
@@ -62,6 +66,8 @@ final class UnknownBatches {
   private final Deque<DeferredBatches.Batch> storedBatches = new ArrayDeque<>();
   private final List<PendingEvent> postponedEvents = new ArrayList<>();
   private final AtomicInteger replayedBytes = new AtomicInteger();
+  private final AtomicInteger copiedBytes = new AtomicInteger();
+  private final Deque<WrittenBatch> writtenBatches = new ArrayDeque<>();
   private MqttDeferralSession.@Nullable Connection connection;
   private @Nullable Transfer transfer;
   private long nextBatchId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
@@ -77,6 +83,7 @@ final class UnknownBatches {
 
   private int remainingBatchCount;
   private boolean runningRound;
+  private boolean copying;
   private long roundStartNs;
   private long nextRoundNs;
 
@@ -122,6 +129,7 @@ final class UnknownBatches {
       // The next connection gets the stored batches again.
       connection = null;
       storedBatches.clear();
+      writtenBatches.clear();
       revisionsByBatchId.clear();
       storedBytes = 0;
       remainingBatchCount = 0;
@@ -135,7 +143,7 @@ final class UnknownBatches {
     previousCallNs = nowNs;
     if (connection != null) {
       receiveBatches(connection, nowNs);
-      continueRound(topologyRevision, nowNs);
+      continueRound(connection, topologyRevision, nowNs);
       discardExcessBatches(connection);
     }
   }
@@ -201,15 +209,13 @@ final class UnknownBatches {
     return new Transfer(events, new ArrayDeque<>(events), revision);
   }
 
-  /** Returns whether every batch of {@code running} has arrived. */
+  /** Returns whether every batch of {@code running} is confirmed. */
   private boolean publishBatches(Transfer running, MqttDeferralSession.Connection open) {
     while (!running.unsentEvents().isEmpty()
         && open.batches().countUnconfirmedBatches() < open.maxUnconfirmedCount()) {
       long batchId = nextBatchId++;
       revisionsByBatchId.put(batchId, running.topologyRevision());
-      open.batches().expectBatch(batchId);
-      open.publisher()
-          .accept(
+      open.publishBatch(
               codec.encodeBatch(
                   batchId, new ReceiptProof(0), running.unsentEvents(), open.maxBatchBytes()));
     }
@@ -229,46 +235,114 @@ final class UnknownBatches {
       // A transfer that makes progress does not time out.
       progressNs = transfer == null ? progressNs : nowNs;
     }
+    int droppedCount = open.batches().pollDroppedCount();
+    if (droppedCount > 0) {
+      lossListener.accept("the broker has dropped " + droppedCount + " batches");
+    }
   }
 
-  private void continueRound(long topologyRevision, long nowNs) throws InterruptedException {
-    if (runningRound && remainingBatchCount == 0 && replayedBytes.get() == 0) {
+  private void continueRound(MqttDeferralSession.Connection open, long topologyRevision, long nowNs)
+      throws InterruptedException {
+    writtenBatches.removeIf(written -> written.released().get());
+    if (runningRound
+        && remainingBatchCount == 0
+        && writtenBatches.isEmpty()
+        && copiedBytes.get() == 0) {
       runningRound = false;
+      copying = false;
       nextRoundNs = nowNs + Math.min(MAX_PAUSE_NS, PAUSE_FACTOR * (nowNs - roundStartNs));
     }
+    long depth = open.batches().getDepth();
     boolean outdated = storedRevision != topologyRevision && nowNs - nextRoundNs >= 0;
-    if (!runningRound
-        && !storedBatches.isEmpty()
-        && (outdated || storedBatches.size() >= maxBatchCount / 2)) {
+    if (!runningRound && !storedBatches.isEmpty() && (outdated || depth >= maxBatchCount / 2)) {
       runningRound = true;
       roundStartNs = nowNs;
       remainingBatchCount = storedBatches.size();
     }
-    while (remainingBatchCount > 0 && replayedBytes.get() < MAX_REPLAYED_BYTES) {
-      DeferredBatches.Batch batch = storedBatches.element();
-      int byteCount = batch.payload().length;
-      Runnable completionTask =
-          () -> {
-            batch.acknowledgement().run();
-            replayedBytes.addAndGet(-byteCount);
-          };
-      if (!writer.writeBatch(
-          batch.payload(), Delivery.forRetry(completionTask, createListener(topologyRevision)))) {
+    if (runningRound && !copying && depth >= maxBatchCount * 5L / 6) {
+      startCopying();
+    }
+    // The new batches take room in the broker's queue before the former ones are acknowledged.
+    long maxPendingBytes = Math.min(MAX_REPLAYED_BYTES, maxBatchCount / 8L * open.maxBatchBytes());
+    while (remainingBatchCount > 0
+        && (copying ? copiedBytes : replayedBytes).get() < maxPendingBytes) {
+      if (copying) {
+        copyBatch(storedBatches.element());
+      } else if (!writeBatch(storedBatches.element(), topologyRevision)) {
         break;
       }
-      replayedBytes.addAndGet(byteCount);
       removeOldestBatch();
     }
+  }
+
+  private boolean writeBatch(DeferredBatches.Batch batch, long topologyRevision)
+      throws InterruptedException {
+    int byteCount = batch.payload().length;
+    AtomicBoolean released = new AtomicBoolean();
+    Runnable completionTask =
+        () -> {
+          if (!released.getAndSet(true)) {
+            batch.acknowledgement().run();
+          }
+          replayedBytes.addAndGet(-byteCount);
+        };
+    Consumer<PendingEvent> storingListener = createListener(topologyRevision);
+    Consumer<PendingEvent> unknownListener =
+        event -> {
+          if (released.get()) {
+            event.finishDelivery();
+          } else {
+            storingListener.accept(event);
+          }
+        };
+    if (!writer.writeBatch(batch.payload(), Delivery.forRetry(completionTask, unknownListener))) {
+      return false;
+    }
+    replayedBytes.addAndGet(byteCount);
+    writtenBatches.add(new WrittenBatch(batch, released));
+    return true;
+  }
+
+  /** Takes back the batches that wait for results, because they hold back every acknowledgement. */
+  private void startCopying() {
+    copying = true;
+    for (WrittenBatch written; (written = writtenBatches.pollLast()) != null; ) {
+      if (!written.released().getAndSet(true)) {
+        storedBatches.addFirst(written.batch());
+        storedBytes += written.batch().payload().length;
+      }
+    }
+    remainingBatchCount = storedBatches.size();
+  }
+
+  private void copyBatch(DeferredBatches.Batch batch) {
+    int byteCount = batch.payload().length;
+    Delivery delivery =
+        Delivery.forRetry(
+            () -> {
+              batch.acknowledgement().run();
+              copiedBytes.addAndGet(-byteCount);
+            },
+            createListener(NO_REVISION));
+    copiedBytes.addAndGet(byteCount);
+    try {
+      List<PendingEvent> events = codec.decodeBatch(batch.payload(), delivery);
+      events.forEach(event -> delivery.addReference());
+      requeueEvents(events);
+    } catch (MalformedDataException exception) {
+      lossListener.accept("a batch is malformed: " + exception.getMessage());
+    }
+    delivery.removeReference();
   }
 
   /** A round cannot merge batches that are full, so those may use only a part of the count. */
   private void discardExcessBatches(MqttDeferralSession.Connection open) {
     long limitBytes = Math.min(maxBytes, maxBatchCount / 4L * open.maxBatchBytes());
-    while (storedBytes > limitBytes || storedBatches.size() > maxBatchCount) {
+    while (!storedBatches.isEmpty()
+        && storedBytes + open.batches().getWithheldBytes() > limitBytes) {
       removeOldestBatch().acknowledgement().run();
       lossListener.accept(
-          "they exceed %d bytes or %d batches, so the oldest batch is discarded"
-              .formatted(limitBytes, maxBatchCount));
+          "they exceed %d bytes, so the oldest batch is discarded".formatted(limitBytes));
     }
   }
 

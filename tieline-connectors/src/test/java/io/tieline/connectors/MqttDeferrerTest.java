@@ -145,6 +145,19 @@ final class MqttDeferrerTest {
   }
 
   @Test
+  void defersEarlyOnlyIfTheBrokerSendsNothingBehindAStalledMessage() {
+    addMessage(1);
+    for (int count = 0; count < 4; count++) {
+      nowNs += MqttDeferrer.SHORT_STALL_TIMEOUT_NS;
+      addMessage(0);
+      deferrer.deferStalledMessages(connection, 0, nowNs);
+    }
+    assertThat(payloads).isEmpty();
+    deferrer.deferStalledMessages(connection, 0, nowNs + MqttDeferrer.SHORT_STALL_TIMEOUT_NS);
+    assertThat(payloads).hasSize(1);
+  }
+
+  @Test
   void defersNothingWhileASlowOwnerAnswersTheOldestMessage() {
     for (List<PendingEvent> events : List.of(addMessage(1), addMessage(1), addMessage(1))) {
       answerEvent(events.getFirst());

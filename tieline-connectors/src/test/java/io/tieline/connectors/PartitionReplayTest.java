@@ -236,6 +236,18 @@ final class PartitionReplayTest {
   }
 
   @Test
+  void keepsTheRecordsThatWereReadTwentyChangesAfterTheRemoval() {
+    proveAllVersions(100, List.of(1L, 1L));
+    proveAllVersions(510, List.of(2L, 2L));
+    proveAllVersions(520, List.of(40L, 40L));
+    proveAllVersions(530, List.of(42L, 42L));
+    proveAllVersions(540, List.of(42L, 42L));
+    proveAllVersions(540, List.of(44L, 44L));
+    absentVersions = List.of(42L, 42L);
+    assertOmitsBelow(530);
+  }
+
+  @Test
   void needsNoProofFromASiteThatTheAdditionHasSkipped() {
     proveAllVersions(510, List.of(1L, 1L));
     proveVersion(530, List.of(1L, 2L), 1);
