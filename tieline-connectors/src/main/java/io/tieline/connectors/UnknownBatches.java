@@ -143,8 +143,8 @@ final class UnknownBatches {
     previousCallNs = nowNs;
     if (connection != null) {
       receiveBatches(connection, nowNs);
-      continueRound(connection, topologyRevision, nowNs);
       discardExcessBatches(connection);
+      continueRound(connection, topologyRevision, nowNs);
     }
   }
 
@@ -252,7 +252,7 @@ final class UnknownBatches {
       copying = false;
       nextRoundNs = nowNs + Math.min(MAX_PAUSE_NS, PAUSE_FACTOR * (nowNs - roundStartNs));
     }
-    long depth = open.batches().getDepth();
+    long depth = open.batches().getDepth() - open.batches().countUnconfirmedBatches();
     boolean outdated = storedRevision != topologyRevision && nowNs - nextRoundNs >= 0;
     if (!runningRound && !storedBatches.isEmpty() && (outdated || depth >= maxBatchCount / 2)) {
       runningRound = true;
