@@ -102,6 +102,11 @@ final class DeferredBatches {
     }
   }
 
+  /** Returns whether this connection has published the batch, which has not arrived. */
+  synchronized boolean isExpected(long batchId) {
+    return publications.containsKey(batchId);
+  }
+
   synchronized int countUnconfirmedBatches() {
     return unconfirmedIds.size();
   }

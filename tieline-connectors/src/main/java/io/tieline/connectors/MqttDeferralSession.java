@@ -70,7 +70,7 @@ final class MqttDeferralSession {
   private volatile @Nullable Connection connection;
   private volatile long connectNs = System.nanoTime() - TAKEOVER_DELAY_NS;
   private volatile boolean subscribed;
-  private volatile boolean receivedBatch;
+  private volatile boolean receivedInheritedBatch;
   private volatile boolean sharesMainSession;
   private volatile boolean closed;
   private volatile String loggedFailure = "";
@@ -121,8 +121,9 @@ final class MqttDeferralSession {
         && (subscribed || System.nanoTime() - connectNs < CONNECT_TIMEOUT_NS);
   }
 
-  boolean isKnownEmpty() {
-    return subscribed && !receivedBatch;
+  /** Returns whether the session may hold batches of an earlier connection. */
+  boolean mayHaveInheritedBatches() {
+    return !subscribed || receivedInheritedBatch;
   }
 
   /** A broker that derives the client id from the user gives both connections one session. */
@@ -264,9 +265,12 @@ final class MqttDeferralSession {
     if (sharesMainSession || message.qosLevel() == MqttQoS.AT_MOST_ONCE) {
       return;
     }
-    receivedBatch = true;
+    byte[] payload = message.payload().getBytes();
+    if (!batches.isExpected(DeferredBatchCodec.readBatchId(payload))) {
+      receivedInheritedBatch = true;
+    }
     batches.addBatch(
-        message.payload().getBytes(),
+        payload,
         () -> {
           Runnable acknowledgement = MqttClients.createAcknowledgement(client, message);
           return () -> MqttClients.runIfConnected(context, client, acknowledgement);

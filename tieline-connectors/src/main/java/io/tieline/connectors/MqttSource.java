@@ -200,7 +200,7 @@ public final class MqttSource implements Source {
       session.start();
       while (!stopped || connection == null) {
         session.checkFailure();
-        marks.setInheritedEventsPossible(!deferralSession.isKnownEmpty());
+        marks.setInheritedEventsPossible(deferralSession.mayHaveInheritedBatches());
         MqttDeferralSession.Connection deferralConnection = deferralSession.getConnection();
         deferrer.deferStalledMessages(
             deferralConnection,
