@@ -3,7 +3,7 @@
 
 Meter A and the unknown meter NEW each publish a reading every 0.5 s. NEW is added after 30 s.
 Expected: transformer/Ta stays fresh, and every reading of both is saved. --control omits NEW's readings; --mosquitto uses that broker.
---outage omits NEW, and instead pauses site-b while its meter B reports.
+--outage omits NEW, and instead pauses site-b while its meter B reports. --restart restarts the source after a quarter of the readings.
 """
 import collections
 import contextlib
@@ -28,8 +28,8 @@ def main():
         stack.enter_context(start_mosquitto(cluster.work_directory, port, queue_limit=None) if "--mosquitto" in sys.argv
                             else start_hivemq(cluster.work_directory, port))
         publisher = MqttPublisher(port)
-        stack.enter_context(start_process(
-            [TIELINE, "source", "mqtt", "--topic", "meters/#", "--broker", f"mqtt://127.0.0.1:{port}", "--url", url], log_file))
+        source_command = [TIELINE, "source", "mqtt", "--topic", "meters/#", "--broker", f"mqtt://127.0.0.1:{port}", "--url", url]
+        source = stack.enter_context(start_process(source_command, log_file))
 
         def is_reading():
             publisher.publish_json("meters/probe", create_reading("PROBE", 1000))
@@ -41,6 +41,10 @@ def main():
             cluster.signal_site("site-b", signal.SIGSTOP)
         statuses = []
         for sequence in range(ROUND_COUNT):
+            if sequence == ROUND_COUNT // 4 and "--restart" in sys.argv:
+                source.terminate()
+                source.wait(30)
+                source = stack.enter_context(start_process(source_command, log_file))
             publisher.publish_json("meters/a", create_reading("A", 1000, sequence=sequence))
             if not IS_CONTROL:
                 publisher.publish_json("meters/other", create_reading(OTHER_ID, 1000, sequence=sequence))
@@ -61,7 +65,8 @@ def main():
         wait_until(lambda: get_counts() == expected_counts, 35)
         counts = get_counts()
         print("".join(line for line in log_file.read_text().splitlines(keepends=True) if "unknown_source" not in line)[-2000:])
-    return counts != expected_counts or statuses.count("stale") > 2, f"Ta was {dict(collections.Counter(statuses))}; saved {counts} of {expected_counts}"
+    judged_statuses = statuses[-ROUND_COUNT // 4:] if "--restart" in sys.argv else statuses
+    return counts != expected_counts or judged_statuses.count("stale") > 2, f"Ta was {dict(collections.Counter(statuses))}; saved {counts} of {expected_counts}"
 
 
 if __name__ == "__main__":

@@ -86,7 +86,11 @@ final class MqttDeferralSession {
    * {@code maxUnknownDepthGrowth} is that of {@link DeferredBatches}.
    */
   MqttDeferralSession(
-      MqttSource.Options options, String markTopic, String name, String failureEffect, int maxUnknownDepthGrowth) {
+      MqttSource.Options options,
+      String markTopic,
+      String name,
+      String failureEffect,
+      int maxUnknownDepthGrowth) {
     this.maxUnknownDepthGrowth = maxUnknownDepthGrowth;
     this.failureEffect = failureEffect;
     this.options = options;
@@ -141,7 +145,8 @@ final class MqttDeferralSession {
     AtomicInteger requestCount = new AtomicInteger(1);
     pendingRequestCount = requestCount;
     MqttClient client = MqttClient.create(vertx, clientOptions);
-    DeferredBatches batches = new DeferredBatches(MAX_RECEIVED_BYTES, options.getMaxBatchCount(), maxUnknownDepthGrowth);
+    DeferredBatches batches =
+        new DeferredBatches(MAX_RECEIVED_BYTES, options.getMaxBatchCount(), maxUnknownDepthGrowth);
     long pingTimerId =
         vertx.setPeriodic(
             MqttClients.PING_INTERVAL_MS,
@@ -238,7 +243,8 @@ final class MqttDeferralSession {
     largestBatchBytes = Math.max(largestBatchBytes, payload.length);
     client
         .publish(topic, Buffer.buffer(payload), MqttQoS.AT_LEAST_ONCE, false, false)
-        .onSuccess(packetId -> batchIdsByPacketId.put(packetId, DeferredBatchCodec.readBatchId(payload)))
+        .onSuccess(
+            packetId -> batchIdsByPacketId.put(packetId, DeferredBatchCodec.readBatchId(payload)))
         .onFailure(cause -> {
           reportFailure(String.valueOf(cause.getMessage()));
           MqttClients.runIfConnected(context, client, client::disconnect);
@@ -253,9 +259,7 @@ final class MqttDeferralSession {
   }
 
   private void receiveMessage(
-      MqttClient client,
-      DeferredBatches batches,
-      MqttPublishMessage message) {
+      MqttClient client, DeferredBatches batches, MqttPublishMessage message) {
     if (!message.topicName().equals(topic) && !sharesMainSession) {
       sharesMainSession = true;
       reportFailure("the broker gives this client id the session of another");

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps stalled messages from filling the main session's window and inbox. It copies their
- * unanswered events to the {@link MqttDeferralSession}, and acknowledges them once {@link DeferredBatches} has confirmed every batch. The source's thread calls every method.
+ * unanswered events to the {@link MqttDeferralSession}, and acknowledges them once {@link
+ * DeferredBatches} has confirmed every batch. The source's thread calls every method.
  */
 final class MqttDeferrer {
   static final long STALL_TIMEOUT_NS = 2_000_000_000L;
@@ -101,7 +102,9 @@ final class MqttDeferrer {
         (double) (nextMessageNumber - entries.element().number()) / MqttSource.RECEIVE_MAXIMUM;
     boolean receiving = nowNs - lastMessageNs < SHORT_STALL_TIMEOUT_NS;
     long timeoutNs =
-        receiving && Math.max(queueUsage, windowUsage) < 0.25 ? STALL_TIMEOUT_NS : SHORT_STALL_TIMEOUT_NS;
+        receiving && Math.max(queueUsage, windowUsage) < 0.25
+            ? STALL_TIMEOUT_NS
+            : SHORT_STALL_TIMEOUT_NS;
     if (nowNs - progressNs < timeoutNs || nowNs - entries.element().writtenNs() < timeoutNs) {
       return;
     }
@@ -127,8 +130,7 @@ final class MqttDeferrer {
       groupsByBatchId.put(batchId, running.group());
       ReceiptProof proof = running.unsentEvents().getLast().delivery().proof;
       connection.publishBatch(
-              codec.encodeBatch(
-                  batchId, proof, running.unsentEvents(), connection.maxBatchBytes()));
+          codec.encodeBatch(batchId, proof, running.unsentEvents(), connection.maxBatchBytes()));
     }
     if (running.unsentEvents().isEmpty() && batches.countUnconfirmedBatches() == 0) {
       running.messages().forEach(message -> message.markDeferred(running.group()));

@@ -188,10 +188,15 @@ public final class MqttSource implements Source {
     MqttDeferralSession deferralSession =
         new MqttDeferralSession(
             options, marks.getTopic(), "deferred", "an unreachable site can pause this source", 0);
-    // A round must publish before it acknowledges, so this session needs some of the queue's reserve.
+    // A round must publish before it acknowledges, so this session needs some of the queue's
+    // reserve.
     MqttDeferralSession unknownSession =
         new MqttDeferralSession(
-            options, marks.getTopic(), "unknown", "the events of unknown sources are lost", options.getMaxBatchCount() / 6);
+            options,
+            marks.getTopic(),
+            "unknown",
+            "the events of unknown sources are lost",
+            options.getMaxBatchCount() / 6);
     MqttDeferrer deferrer =
         new MqttDeferrer(sink.batchCodec, deferralSession::reportFailure, System.nanoTime());
     MqttSession session =

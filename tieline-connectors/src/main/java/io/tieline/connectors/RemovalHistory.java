@@ -41,7 +41,8 @@ final class RemovalHistory {
 
   /**
    * {@code markOffset} belongs to the first mark whose versions include {@code removal}. The
-   * records from {@code expiryOffset} on were read too many changes later to be the former device's.
+   * records from {@code expiryOffset} on were read too many changes later to be the former
+   * device's.
    */
   private record MarkedRemoval(ActorRemoval removal, long markOffset, long expiryOffset) {}
 
@@ -230,7 +231,8 @@ final class RemovalHistory {
             && former.removal().topologyVersion() == removal.topologyVersion());
     long expiryOffset =
         loadedMarks.stream()
-            .filter(mark -> removal.isIncludedIn(ActorRemoval.includeEarlierChanges(mark.topologyVersions())))
+            .filter(mark ->
+                removal.isIncludedIn(ActorRemoval.includeEarlierChanges(mark.topologyVersions())))
             .mapToLong(Mark::offset)
             .findFirst()
             .orElse(Long.MAX_VALUE);

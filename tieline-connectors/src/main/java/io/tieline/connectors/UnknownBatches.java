@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the MQTT events whose sources the topology lacks, as the unacknowledged batches of a {@link
- * MqttDeferralSession} of their own. An event's message is acknowledged once its batch is confirmed.
+ * MqttDeferralSession} of their own. An event's message is acknowledged once its batch is
+ * confirmed.
  *
  * <p>A round writes all batches again, after a topology change or to merge small ones. The events
- * that are still unknown then get new batches, because MQTT acknowledges only in order. A round that is so slow that the broker's queue fills copies its batches instead, which merges them without the cluster. Any thread
- * may call {@link #createListener} and its result; the source's thread calls the rest.
+ * that are still unknown then get new batches, because MQTT acknowledges only in order. A round
+ * that is so slow that the broker's queue fills copies its batches instead, which merges them
+ * without the cluster. Any thread may call {@link #createListener} and its result; the source's
+ * thread calls the rest.
  */
 final class UnknownBatches {
   /** Writes the events of a batch, like {@link MessageSink#replayBatch}. */
@@ -216,8 +219,8 @@ final class UnknownBatches {
       long batchId = nextBatchId++;
       revisionsByBatchId.put(batchId, running.topologyRevision());
       open.publishBatch(
-              codec.encodeBatch(
-                  batchId, new ReceiptProof(0), running.unsentEvents(), open.maxBatchBytes()));
+          codec.encodeBatch(
+              batchId, new ReceiptProof(0), running.unsentEvents(), open.maxBatchBytes()));
     }
     return running.unsentEvents().isEmpty() && open.batches().countUnconfirmedBatches() == 0;
   }
