@@ -8,7 +8,7 @@ The testers, all models, saw these once or read them in the code. None has a scr
 | audit | One run | `data_lost` was reported after two takeovers during a move, although the final counts were exact |
 | recheck | One run | Without a standby, emptying a force-recovered node leaves no loss report. The status advises to keep its directory for a salvage |
 | brokers | One run | The MQTT source fails with an Ed25519 key, a `localhost` that is only IPv6, or mosquitto's `mount_point`, as a99bac65 does |
-| ledger | One run | The error for ids that look alike names no line. The TCP connection of a WebSocket that never reads was still open 10 s after its Close frame |
+| ledger | One run | The error for ids that look alike names no line. |
 | endpoints | One run | With two nodes of three dead, the survivor exports no `tieline_pinned_*` series, and answers 503 for its own region |
 | migration | One run | `take-over-site` commits onto a host whose application lacks an appended field, and the partition then waits for that upgrade |
 
