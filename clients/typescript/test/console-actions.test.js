@@ -165,6 +165,27 @@ test("a shed whose reply is lost has an unknown result, and one that no node rec
   process.kill(nodes[1].pid, "SIGCONT");
 });
 
+test("the pages above a shed transformer list it, and a meter's trend omits its backfill", async () => {
+  await waitUntil(async () => JSON.parse(await runRules("list")).unreachable_sites.length === 0);
+  await runRules("shed", "all", "--view", VIEW, "--reason", "listed");
+  const backfillFile = join(directory, "backfill.csv");
+  writeFileSync(backfillFile, `meter_id,timestamp_ms,power_w\nM1,${Date.now() - 86_400_000},20000\n`);
+  await runTieline("ingest", backfillFile, "--backfill", "--url", nodes[0].http_url);
+  const checkPages = async (browser) => {
+    for (const view of ["substation/S2", "region/R2"]) {
+      await browser.openPage(`view=${view}`);
+      await browser.waitForText('[aria-label="Rules"] tbody tr', new RegExp(`^all ${VIEW} ■ SHED since`));
+    }
+    await browser.openPage("view=region/R1");
+    await browser.waitForText('[aria-label="Rules"] h2', /^Rules 0 /);
+    await browser.openPage("view=meter/M1");
+    await browser.waitForText('[aria-label="Trend"] .summary', /^Nothing is recorded .* dated outside it: 1\.$/);
+  };
+  await Promise.all(browsers.map(checkPages));
+  await runRules("restore", "all", "--view", VIEW, "--reason", "done");
+  assert.deepEqual(commands.splice(0), ["shed listed", "restore done"]);
+});
+
 test("the banner and the table name a wildcard rule's rejected shed and restore", async () => {
   receiverStatus = 500;
   for (const browser of browsers) await browser.openPage("");
