@@ -388,6 +388,7 @@ final class RuleWatch {
     if (action != Action.NONE
         && tracker.hold == null
         && rowReason != Reason.RESTORE_DELAYED
+        && rowReason != Reason.MANUAL_RESTORE
         && !blockRecorded
         && nowMs >= nextBlockRecordMs) {
       ScanResult scan = scanReason == Reason.NONE ? null : scanner.lastResult;

@@ -212,6 +212,14 @@ class DispatcherTest {
   }
 
   @Test
+  void aDispatchersShedAddsNoBlockedRestore() {
+    decideAction(Action.SHED, "T3");
+    fixture.runFor(10_000);
+    assertThat(runAtPower(10)).containsExactly("SHED T3");
+    assertThat(fixture.listDecisions()).map(Decision::action).containsExactly(Action.SHED);
+  }
+
+  @Test
   void retriesDoNotDisplaceDecisions() {
     fixture.webhookFailure = "status 503";
     gateway.powerW = 200;
