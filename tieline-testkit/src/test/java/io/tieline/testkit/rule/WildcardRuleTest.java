@@ -198,6 +198,23 @@ class WildcardRuleTest {
     assertThat(listCommandsOfT3()).containsExactly("SHED a");
   }
 
+  @Test
+  void anUnknownStateStaysUnknownUnderTheRuleOfAnotherSite() {
+    applyRulesWithDifferentThresholds(fixture.webhookUrl);
+    fixture.rollBackSite("b", fixture.captureImages("b"));
+    fixture.runFor(3_000);
+
+    fixture.mapSite = "b";
+    fixture.sites[3] = "a";
+    changeTopology();
+    fixture.runFor(8_000);
+
+    assertThat(fixture.listStates())
+        .filteredOn(status -> status.rule().name().equals("a"))
+        .map(status -> status.command().state())
+        .containsExactly(Action.RESTORE, Action.RESTORE, Action.NONE);
+  }
+
   /** T0 to T2 stay below a substation each, and T3 moves among them. */
   @Test
   void aViewThatMovesRepeatedlyIsShedOnceAndRestored() {

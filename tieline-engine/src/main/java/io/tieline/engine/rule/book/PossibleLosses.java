@@ -41,6 +41,11 @@ public final class PossibleLosses {
         && !HeldVersion.sharesLineage(attestedHistoryId, graph.getHistory().getId());
   }
 
+  /** The state may have come from another partition, and a new rule can take its view. */
+  void onUnknownStateDeleted(ActorGraph graph) {
+    attestedHistoryId = ~graph.getHistory().getId();
+  }
+
   /** Restarts before the first rule of this format count only with evidence of a loss. */
   void startFormat5(ActorGraph graph, boolean revealsLoss) {
     if (!book.format5 && !revealsLoss && !graph.getHistory().hasLostEntries()) {

@@ -461,6 +461,9 @@ public final class RuleEditor {
     state.startRevision(index);
     state.removed = true;
     hasNewRemovals = true;
+    if (state.mayLackCommands && !state.isUnrestored()) {
+      book.losses.onUnknownStateDeleted(graph);
+    }
     return keepsSheds && state.isUnrestored();
   }
 
