@@ -11,10 +11,8 @@ import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +57,7 @@ final class GateOracle {
 
   /** The sheds that a view's receiver has executed since its last restore. */
   private static final class Shed {
-    final Set<String> ruleNames = new HashSet<>();
-    long firstNs;
+    long firstNs = Long.MAX_VALUE;
     long lastNs;
     boolean manual;
   }
@@ -113,8 +110,7 @@ final class GateOracle {
       return;
     }
     Shed shed = sheds.computeIfAbsent(command.evidence().view(), _ -> new Shed());
-    shed.firstNs = shed.ruleNames.isEmpty() ? world.getTimeNs() : shed.firstNs;
-    shed.ruleNames.add(command.rule());
+    shed.firstNs = Math.min(shed.firstNs, world.getTimeNs());
     shed.lastNs = world.getTimeNs();
     shed.manual |= command.justification().cause() == Cause.OPERATOR;
   }
@@ -138,8 +134,7 @@ final class GateOracle {
 
   private void checkRestore(Decision command, long decidedNs) {
     Shed shed = sheds.get(command.evidence().view());
-    // While a view changes its region, two rules can shed it, and each then restores its own shed.
-    if (shed == null || shed.ruleNames.size() > 1 || decidedNs < shed.firstNs) {
+    if (shed == null || decidedNs < shed.firstNs) {
       return;
     }
     if (shed.manual) {
