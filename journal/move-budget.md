@@ -31,7 +31,7 @@ which needs the end of the change. An unverified origin therefore never waits. A
 A takeover can still lose moved readings, all within the interval that it prints, if the standby fails less than 30 s before a move that exceeds the budget, stays down for 60 s, and the origin's site is destroyed before the import ends.
 `MoveBudgetTest.aTakeoverAfterAMoveThatWarnedKeepsTheMovedReadings` shows it as an expected failure, and then that a resend stores each reading once.
 
-Those readings are on no disk outside the destroyed site, so the same takeover loses them without the move. A takeover from a backup likewise loses only what followed the backup (`MovedReadingsTest`).
+Those readings are on no disk outside the destroyed site, so the same takeover loses them without the move (`aTakeoverBesideAFailedStandbyLosesTheReadingsWithoutAMove`). Waiting longer or refusing the move would save none. A takeover from a backup likewise loses only what followed the backup (`MovedReadingsTest`).
 No change to the move can do better than that history, unless it copies the readings before the activation, which is the option that was not built.
 
 ## Cost

@@ -105,6 +105,15 @@ Each has two histories in which the starting voters, and the standby, receive th
 These are choices, not proofs that no safe outcome exists: waiting is safe in all three. The first two are expected failures: `FormerEpochTest.votersThatStartAfterASkippedVerificationElectNoSecondOwner` and
 `ForcedRecoveryTest.isolatedImageOfAFormerSingleVoterElectsNoSecondLeaderWithoutAStandby`.
 
+Both waits were then built, as one line each, and run in the simulator:
+
+| Wait | Its expected failure | What else happened |
+|---|---|---|
+| A restarted partition needs every voter, although it has read the register | No second owner | `EverydayFaultTest.siteResumesAfterAPowerLossWithOneNodeAbsent` failed in both cases with a standby: the site no longer resumed by itself |
+| A restarted sole voter needs an operator | No second leader | A cluster of one node had no owner 120 s after a plain restart |
+
+Neither was kept. Each stops a site after an ordinary fault, to guard against an operator who has overridden the register or started an old image.
+
 A second look found no cheaper fence. Each of these was rejected by reasoning:
 
 | Option | Why not |

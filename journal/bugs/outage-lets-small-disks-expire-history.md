@@ -11,4 +11,4 @@ would fill its disks. So the number of voters always suffices.
 
 **Cost.** With three of five nodes down, expiry depends on their [last limits](two-of-five-replicas-never-expire.md).
 
-**Test.** `DiskLimitTest.twoOfFiveReplicasExpireNothingWhileTwoOthersHaveLostTheirVotes`.
+**Test.** `DiskLimitTest.twoOfFiveReplicasExpireNothingWhileOthersHaveLostTheirVotes`, with three voters, and with four, two of which sufficed in 0.3.0.

@@ -95,6 +95,27 @@ public final class AdminSession implements AutoCloseable {
     return fetchContact(urls).map();
   }
 
+  /**
+   * Like {@link #fetchMap}, with the newest version of each site that any of those nodes has. A
+   * disconnected site can have changed its addresses.
+   */
+  public ClusterMap fetchNewestMap(List<String> urls) throws IOException, InterruptedException {
+    ClusterMap newest = null;
+    List<String> failures = new ArrayList<>();
+    for (String url : urls) {
+      try {
+        ClusterMap map = fetchMap(List.of(url));
+        newest = newest == null ? map : newest.mergeWith(map);
+      } catch (IOException exception) {
+        failures.add(String.valueOf(exception.getMessage()));
+      }
+    }
+    if (newest == null) {
+      throw new IOException(String.join("; ", failures));
+    }
+    return newest;
+  }
+
   /** A node that answered, and its copy of the map. */
   public record Contact(NodeInfo node, ClusterMap map) {}
 

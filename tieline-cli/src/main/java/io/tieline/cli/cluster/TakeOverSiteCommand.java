@@ -57,7 +57,7 @@ final class TakeOverSiteCommand extends SessionSubcommand {
   @Override
   int runCommand(AdminSession session) throws IOException, InterruptedException {
     Backup backup = backupDirectory == null ? null : BackupDirectory.openBackup(backupDirectory);
-    ClusterMap map = session.fetchMap(connection.getUrls());
+    ClusterMap map = session.fetchNewestMap(connection.getUrls());
     SiteTakeover.Result outcome =
         session.runOperation(admin -> {
           SiteTakeover takeover = new SiteTakeover(admin, map, siteName, backup);

@@ -49,7 +49,7 @@ public final class HistoryService {
 
   /**
    * The request is a partition id, and a list of voters' names and limits. The reply is the missing
-   * bytes, a cutoff for each kind, and the limit.
+   * bytes, a cutoff for each kind, the limit, whether the files use the reserved space, and whether the log is being reclaimed.
    */
   static final String STATUS_METHOD = "history.status";
 
@@ -184,6 +184,7 @@ public final class HistoryService {
                         (output, kind) ->
                             output.writeSignedVarLong(quotas.getReplicaQuota().getCutoffMs(kind)))
                     .writeVarLong(files.getInventory().getLimitBytes())
+                    .writeBoolean(files.getInventory().usesReservedSpace())
                     .writeBoolean(history.isReplicaReclaimingLog()));
           }
         });

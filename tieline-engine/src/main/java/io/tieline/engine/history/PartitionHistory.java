@@ -108,10 +108,12 @@ public final class PartitionHistory {
     return service.lookupQueue.isBusy() || getState().getUnsealedBytes() >= BUSY_UNSEALED_BYTES;
   }
 
-  /** Returns whether this node or another voter must free log before it gets more readings. */
-  public boolean isVoterReclaimingLog() {
+  /** Returns whether this node or another voter must free space before it gets more readings. */
+  public boolean isVoterOutOfSpace() {
     return replica.isReclaimingLog()
-        || (leadership != null && leadership.reports().checkReclaimingVoters());
+        || (leadership != null
+            && (leadership.reports().exhaustsDisk()
+                || leadership.reports().checkReclaimingVoters()));
   }
 
   boolean isReplicaReclaimingLog() {

@@ -26,7 +26,7 @@ final class VoterReports {
 
   private static final long WARNING_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
 
-  private record Report(long arrivalNs, long missingBytes, List<Long> cutoffsMs, long limitBytes) {}
+  private record Report(long arrivalNs, long missingBytes, List<Long> cutoffsMs, long limitBytes, boolean usesReservedSpace) {}
 
   private final HistoryService service;
   private final Replica replica;
@@ -43,6 +43,7 @@ final class VoterReports {
 
   private final Map<Segment.Kind, Long> warningTimesNs = new EnumMap<>(Segment.Kind.class);
   private long nextPollNs;
+  private boolean exhaustsDisk;
 
   VoterReports(HistoryService service, Replica replica) {
     this.service = service;
@@ -85,11 +86,13 @@ final class VoterReports {
                           service.loop.getNowNs(),
                           reply.readVarLong(),
                           reply.readList(WireReader::readSignedVarLong),
-                          reply.readVarLong());
+                          reply.readVarLong(),
+                          reply.readBoolean());
                   if (hasAllLimits) {
                     informedVoters.add(voter);
                   }
                   reports.put(voter, report);
+                  updateDiskExhaustion();
                   if (reply.readBoolean()) {
                     reclaimingVoters.add(voter);
                   } else {
@@ -104,6 +107,7 @@ final class VoterReports {
                 failure -> {
                   polledVoters.remove(voter);
                   reports.remove(voter);
+                  updateDiskExhaustion();
                   reclaimingVoters.remove(voter);
                 }));
       }
@@ -120,14 +124,7 @@ final class VoterReports {
    * voter has room and its own last limit would leave it none either.
    */
   long getExpiryCutoffMs(Segment.Kind kind) {
-    // The time for which no running voter has room. Fewer reports than a quorum do not show it.
-    long commonCutoffMs =
-        2 * reports.size() > replica.getVoters().size()
-            ? reports.values().stream()
-                .mapToLong(report -> report.cutoffsMs().get(kind.ordinal()))
-                .min()
-                .orElseThrow()
-            : SegmentQuota.NO_CUTOFF;
+    long commonCutoffMs = getCommonCutoffMs(kind);
     return replica.findMajorityValue(member -> {
       if (reports.get(member) instanceof Report report) {
         return report.cutoffsMs().get(kind.ordinal());
@@ -136,6 +133,39 @@ final class VoterReports {
           ? SegmentQuota.NO_CUTOFF
           : Math.min(commonCutoffMs, service.getQuotas().estimateCutoffMs(member, kind));
     });
+  }
+
+  /** Returns the time for which no running voter has room. Fewer than a quorum do not show it. */
+  private long getCommonCutoffMs(Segment.Kind kind) {
+    return 2 * reports.size() > replica.getVoters().size()
+        ? reports.values().stream()
+            .mapToLong(report -> report.cutoffsMs().get(kind.ordinal()))
+            .min()
+            .orElseThrow()
+        : SegmentQuota.NO_CUTOFF;
+  }
+
+  /**
+   * Returns whether further readings would fill a voter's disk, because stopped replicas prevent the
+   * expiry, and no running one can keep what it would evict.
+   */
+  boolean exhaustsDisk() {
+    return exhaustsDisk;
+  }
+
+  private void updateDiskExhaustion() {
+    boolean formerValue = exhaustsDisk;
+    exhaustsDisk =
+        reports.values().stream().anyMatch(Report::usesReservedSpace)
+            && getExpiryCutoffMs(Segment.Kind.ROWS) < getCommonCutoffMs(Segment.Kind.ROWS);
+    if (exhaustsDisk && !formerValue) {
+      service
+          .loop
+          .getLog()
+          .logWarning(
+              "partition %d refuses readings: a voter's disk is nearly full, and nothing expires while most replicas are stopped. Start them, or free disk space"
+                  .formatted(replica.getGroupId()));
+    }
   }
 
   /** Logs that {@code segment} expires by {@link #getExpiryCutoffMs}, at a limited rate. */

@@ -113,11 +113,20 @@ public final class SegmentInventory {
         configuredLimitBytes > 0
             ? RESERVED_BYTES
             : Math.max(RESERVED_BYTES, usableBytes / 100 * DEFAULT_RESERVED_PERCENT);
-    long limitBytes = Math.max(usableBytes / 4, usableBytes - reservedBytes);
+    long limitBytes = computeDiskLimitBytes(reservedBytes);
     return configuredLimitBytes > 0
         ? Math.min(
             Math.max(configuredLimitBytes / 2, configuredLimitBytes - linkedBytes), limitBytes)
         : limitBytes;
+  }
+
+  private long computeDiskLimitBytes(long reservedBytes) {
+    return Math.max(usableBytes / 4, usableBytes - reservedBytes);
+  }
+
+  /** Returns whether the files take space that the log and the snapshots need. */
+  public boolean usesReservedSpace() {
+    return totalBytes > computeDiskLimitBytes(RESERVED_BYTES);
   }
 
   public boolean exceedsLimit() {

@@ -1,5 +1,7 @@
 package io.tieline.testkit.history;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tieline.engine.history.ReadingLookup.Fact.DELETED;
 import static io.tieline.testkit.history.HistoryFixture.SECOND;
 import static io.tieline.testkit.history.HistoryFixture.getFiles;
@@ -36,8 +38,9 @@ final class DiskLimitTest {
     site.checkEveryReadingIsStoredOnce();
   }
 
-  @Test
-  void twoOfFiveReplicasExpireNothingWhileTwoOthersHaveLostTheirVotes() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void twoOfFiveReplicasExpireNothingWhileOthersHaveLostTheirVotes(int voterCount) {
     HistoryFixture site = new HistoryFixture(1, 5, 0);
     List<SimulatedNode> followers = site.listFollowers();
     assertThat(followers).hasSize(4);
@@ -48,8 +51,8 @@ final class DiskLimitTest {
     site.cluster.waitForResult(
         site.admin.changeSettings(
             map, map.getSites().getFirst(), Map.of("replace_after_ms", "5000")));
-    followers.subList(2, 4).forEach(SimulatedNode::kill);
-    site.waitUntil("three voters remain", () -> site.listVoters().size() == 3);
+    followers.subList(voterCount - 1, 4).forEach(SimulatedNode::kill);
+    site.waitUntil("the dead nodes lose their votes", () -> site.listVoters().size() == voterCount);
     site.world.runFor(5 * SECOND);
 
     assertThat(site.getCatalog().expiredBeforeMs()).isZero();
@@ -86,6 +89,25 @@ final class DiskLimitTest {
     KnownIssue.expectFailure(
         "the owner's history bytes",
         () -> assertThat(totalBytes).as("the owner's history bytes").isLessThanOrEqualTo(4_000));
+  }
+
+  @Test
+  void twoRunningVotersThatCannotExpireRefuseReadingsBeforeTheirDisksAreFull() {
+    HistoryFixture site = createSiteWithThreeNodesDown(0);
+    SimulatedNode follower =
+        site.listFollowers().stream().filter(SimulatedNode::isRunning).findFirst().orElseThrow();
+    follower.getDisk().setCapacityBytes(0);
+    site.world.runFor(3 * SECOND);
+    long lastBatch = site.getCatalog().lastSealedBatch();
+
+    site.startTraffic();
+    site.world.runFor(12 * SECOND);
+
+    assertThat(site.getCatalog().lastSealedBatch()).isEqualTo(lastBatch);
+    site.cluster.listNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    site.stopTraffic();
+    assertThat(site.getCatalog().expiredBeforeMs()).isZero();
+    site.checkEveryReadingIsStoredOnce();
   }
 
   /**

@@ -184,6 +184,22 @@ final class MoveBudgetTest {
     ledger.checkMeters(Long.MAX_VALUE);
   }
 
+  /** The same faults as above lose the same readings if no meter moves. */
+  @Test
+  void aTakeoverBesideAFailedStandbyLosesTheReadingsWithoutAMove() {
+    corruptCopies(true);
+    sendBacklogs();
+    fixture.runForSeconds(70);
+
+    cluster.listNodes("a").forEach(SimulatedNode::losePower);
+    corruptCopies(false);
+    fixture.runForSeconds(35);
+    fixture.takeOverSite("a");
+
+    assertThatThrownBy(() -> ledger.checkMeters(Long.MAX_VALUE))
+        .hasMessageContaining("READING_NOT_STORED");
+  }
+
   private CompletableFuture<?> startSplit() {
     return new PartitionSplitter(cluster.createAdminClient("a"), cluster.getNewestMap("a"), _ -> {})
         .splitPartition(fixture.locateMeter("F0"), 2);
