@@ -10,7 +10,7 @@ Found by a model that read the code, and present in 0.3.0. Each of the three can
 |---|---|
 | Takeover | The standby's or the backup's sizes, on the planned replicas. A site that is down cannot wait for disks, so `--accept-expiry` goes ahead |
 | Drain | The allowed node with the least history takes each replica. A group that shrinks keeps its smallest nodes |
-| Topology change | Each moved meter brings an equal share of its former partition |
+| Topology change | Each moved meter brings an equal share of its former partition; [now a measured one](quota-forecast-misses-growth.md) |
 | Split | Each new partition gets an equal share, in addition to the origin's copy. It is checked as a whole, since each batch is small |
 
 Refusing every drain or move that exceeds a quota was rejected. Where the limit ends the history, each node is always nearly full, so no node could be replaced and no meter could move. They may add 1/16.

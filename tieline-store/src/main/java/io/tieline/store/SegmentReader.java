@@ -78,6 +78,23 @@ public final class SegmentReader {
     }
   }
 
+  /**
+   * Returns the series of the row at about {@code fraction} of the file's pages, which is from 0 to
+   * below 1.
+   */
+  public long findSeriesAt(double fraction) {
+    double offset = fraction * index.getStartOffset(index.getPageCount());
+    int page = 0;
+    while (page + 1 < index.getPageCount() && index.getStartOffset(page + 1) <= offset) {
+      page++;
+    }
+    Rows rows = new Rows();
+    readPage(page).decodeAllRows(rows);
+    int pageStart = index.getStartOffset(page);
+    double pageFraction = (offset - pageStart) / (index.getStartOffset(page + 1) - pageStart);
+    return rows.getSeries(Math.clamp((long) (pageFraction * rows.getCount()), 0, rows.getCount() - 1));
+  }
+
   public RowSource openAllRows() {
     return new RowSource() {
       private int page;

@@ -106,20 +106,26 @@ public final class QuotaForecast {
    * #TOLERATED_GROWTH} allows.
    */
   public String describeGrowthDeficits(QuotaForecast present) {
-    Map<String, Double> presentUsages = present.computeUsages();
     Map<String, Double> usages = computeUsages();
-    return describeDeficits(
-        usages,
-        partition ->
-            findMajorityUsage(usages, partition)
-                > (1 + TOLERATED_GROWTH)
-                    * findMajorityUsage(
-                        presentUsages,
-                        Objects.requireNonNull(present.map.findPartition(partition.id()))));
+    return describeDeficits(usages, createGrowthCheck(usages, present));
   }
 
-  /** The same for the arrival of {@code site}, which tolerates no expiry on its nodes. */
-  public String describeArrivalDeficits(SiteMap site) {
+  private static Predicate<PartitionInfo> createGrowthCheck(
+      Map<String, Double> usages, QuotaForecast present) {
+    Map<String, Double> presentUsages = present.computeUsages();
+    return partition ->
+        findMajorityUsage(usages, partition)
+            > (1 + TOLERATED_GROWTH)
+                * findMajorityUsage(
+                    presentUsages,
+                    Objects.requireNonNull(present.map.findPartition(partition.id())));
+  }
+
+  /**
+   * The same for the arrival of {@code site}, which tolerates no expiry on its nodes. Other nodes
+   * can grow too, since the standbys change.
+   */
+  public String describeArrivalDeficits(SiteMap site, QuotaForecast present) {
     Map<String, Double> usages = computeUsages();
     Set<String> fullReceivers =
         site.partitions().stream()
@@ -128,7 +134,9 @@ public final class QuotaForecast {
             .filter(name -> usages.getOrDefault(name, 0.0) > 1)
             .collect(Collectors.toSet());
     return describeDeficits(
-        usages, partition -> partition.replicas().stream().anyMatch(fullReceivers::contains));
+        usages,
+        createGrowthCheck(usages, present)
+            .or(partition -> partition.replicas().stream().anyMatch(fullReceivers::contains)));
   }
 
   private String describeDeficits(Map<String, Double> usages, Predicate<PartitionInfo> isAffected) {

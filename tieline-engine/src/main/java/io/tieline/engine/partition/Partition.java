@@ -1,5 +1,7 @@
 package io.tieline.engine.partition;
 
+import java.util.Objects;
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.partition.change.EditScope;
@@ -155,6 +157,14 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     return graph != null
         && handle < graph.getSources().getCount()
         && !graph.getSources().isRemoved(handle);
+  }
+
+  @Override
+  public List<ActorAddress> listAddresses(int handle) {
+    ActorGraph graph = Objects.requireNonNull(state.getGraph());
+    return List.of(
+        graph.getSourceAddress(handle),
+        graph.getViews().getNode(graph.getSources().getView(handle)).address());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tieline.engine.topology;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.operation.PartitionCreator;
@@ -130,7 +132,7 @@ public final class PartitionSplitter {
                               .computeInBackground(
                                   () -> planBatches(current, siteIndex, partCounts))
                               .thenCompose(batches ->
-                                  checkQuotas(current.map(), batches, partCounts)
+                                  checkQuotas(current.map(), batches)
                                       .thenApply(ignored -> batches)));
                 }))
         .thenCompose(batches ->
@@ -140,16 +142,17 @@ public final class PartitionSplitter {
 
   /** Covers the whole split, since each batch alone adds little. */
   private CompletableFuture<Boolean> checkQuotas(
-      ClusterMap current, List<Map<ActorAddress, Move>> batches, Map<Integer, Integer> partCounts) {
-    Map<PlanQuotaCheck.Transfer, Double> shares = new HashMap<>();
+      ClusterMap current, List<Map<ActorAddress, Move>> batches) {
+    Map<PlanQuotaCheck.Transfer, Set<ActorAddress>> movedViews = new HashMap<>();
     for (Map<ActorAddress, Move> batch : batches) {
-      for (Move move : batch.values()) {
-        shares.put(
-            new PlanQuotaCheck.Transfer(move.originId(), move.destinationId()),
-            1.0 / partCounts.getOrDefault(move.originId(), 1));
-      }
+      batch.forEach((view, move) ->
+          movedViews
+              .computeIfAbsent(
+                  new PlanQuotaCheck.Transfer(move.originId(), move.destinationId()),
+                  _ -> new HashSet<>())
+              .add(view));
     }
-    return PlanQuotaCheck.checkTransfers(admin, current, shares);
+    return PlanQuotaCheck.checkTransfers(admin, current, movedViews);
   }
 
   private static CompletableFuture<?> moveBatch(

@@ -1,5 +1,12 @@
 package io.tieline.engine.topology;
 
+import java.util.function.ToDoubleFunction;
+import java.util.Objects;
+import io.tieline.protocol.admin.StandbyLayout;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.engine.history.SourceSample;
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.QuotaForecast;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.topology.planning.ClusterTopology;
@@ -30,35 +37,63 @@ final class PlanQuotaCheck {
         || !hasLargeGain(plan)) {
       return CompletableFuture.completedFuture(true);
     }
-    Map<Transfer, Double> shares = new HashMap<>();
+    Map<Transfer, Set<ActorAddress>> movedActors = new HashMap<>();
     for (PartitionEdit edit : plan.edits().values()) {
       for (PartitionEdit.Move move : edit.arrivals()) {
-        shares.merge(
-            new Transfer(move.peerId(), edit.partitionId()),
-            1.0 / Math.max(1, countSources(plan, move.peerId())),
-            (sum, share) -> Math.min(1, sum + share));
+        movedActors
+            .computeIfAbsent(new Transfer(move.peerId(), edit.partitionId()), _ -> new HashSet<>())
+            .add(move.address());
       }
     }
-    return checkTransfers(admin, plan.base().map(), shares);
+    return checkTransfers(admin, plan.base().map(), movedActors);
   }
 
-  /** {@code shares} are the parts of their origins' history that the transfers copy. */
+  /**
+   * {@code movedActors} are sources, or views that move with their sources. Their share of the
+   * history is measured only if the whole history of their origins would not fit.
+   */
   static CompletableFuture<Boolean> checkTransfers(
-      AdminClient admin, ClusterMap map, Map<Transfer, Double> shares) {
-    Set<String> nodeNames = new HashSet<>();
-    for (Transfer transfer : shares.keySet()) {
-      nodeNames.addAll(listReplicas(map, transfer.originId()));
-      nodeNames.addAll(listReplicas(map, transfer.destinationId()));
+      AdminClient admin, ClusterMap map, Map<Transfer, Set<ActorAddress>> movedActors) {
+    return QuotaForecast.collectForecast(admin, map, listAffectedNodes(map, movedActors.keySet()))
+        .thenCompose(present ->
+            describeDeficits(present, map, movedActors.keySet(), _ -> 1).isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : checkMeasuredShares(admin, map, movedActors, present));
+  }
+
+  /** Includes the nodes that keep a standby copy of a destination, which grows too. */
+  private static List<NodeInfo> listAffectedNodes(ClusterMap map, Set<Transfer> transfers) {
+    Set<NodeInfo> nodes = new HashSet<>();
+    for (Transfer transfer : transfers) {
+      SiteMap destination = map.getHomeSite(transfer.destinationId());
+      nodes.addAll(map.getHomeSite(transfer.originId()).nodes());
+      nodes.addAll(destination.nodes());
+      StandbyLayout.findStandbySite(map, destination).ifPresent(site -> nodes.addAll(site.nodes()));
     }
-    return QuotaForecast.collectForecast(
-            admin,
-            map,
-            map.listNodes().stream().filter(node -> nodeNames.contains(node.name())).toList())
-        .thenApply(present -> {
+    return map.listNodes().stream().filter(nodes::contains).toList();
+  }
+
+  private static CompletableFuture<Boolean> checkMeasuredShares(
+      AdminClient admin,
+      ClusterMap map,
+      Map<Transfer, Set<ActorAddress>> movedActors,
+      QuotaForecast present) {
+    Map<Integer, SourceSample> samplesByOrigin = new HashMap<>();
+    return AdminClient.runForEach(
+            movedActors.keySet().stream().map(Transfer::originId).distinct().sorted().toList(),
+            id ->
+                SourceSample.readSample(admin, map, id)
+                    .thenAccept(sample -> samplesByOrigin.put(id, sample)))
+        .thenApply(ignored -> {
           String deficits =
-              present
-                  .withChanges(map, estimateBytes(shares, present))
-                  .describeGrowthDeficits(present);
+              describeDeficits(
+                  present,
+                  map,
+                  movedActors.keySet(),
+                  transfer ->
+                      Objects.requireNonNull(samplesByOrigin.get(transfer.originId()))
+                          .estimateShare(
+                              Objects.requireNonNull(movedActors.get(transfer))::contains));
           if (!deficits.isEmpty()) {
             throw new IllegalArgumentException(
                 "the nodes have no room for the stored readings of the moved sources, so the change would expire their oldest history; no source has moved:"
@@ -89,17 +124,22 @@ final class PlanQuotaCheck {
     return excessGains.values().stream().anyMatch(gain -> gain > 0);
   }
 
-  /** An origin keeps its own copy of the moved readings. */
-  private static Map<Integer, Long> estimateBytes(
-      Map<Transfer, Double> shares, QuotaForecast present) {
+  /** {@code shares} gives the part of its origin's history that a transfer copies. */
+  private static String describeDeficits(
+      QuotaForecast present,
+      ClusterMap map,
+      Set<Transfer> transfers,
+      ToDoubleFunction<Transfer> shares) {
+    // An origin keeps its own copy of the moved readings.
     Map<Integer, Long> bytesByPartition = new HashMap<>();
-    shares.forEach((transfer, share) -> {
+    for (Transfer transfer : transfers) {
       int id = transfer.destinationId();
-      long movedBytes = (long) (share * present.getPartitionBytes(transfer.originId()));
+      long movedBytes =
+          (long) (shares.applyAsDouble(transfer) * present.getPartitionBytes(transfer.originId()));
       bytesByPartition.put(
           id, bytesByPartition.getOrDefault(id, present.getPartitionBytes(id)) + movedBytes);
-    });
-    return bytesByPartition;
+    }
+    return present.withChanges(map, bytesByPartition).describeGrowthDeficits(present);
   }
 
   /** For a partition that the plan has not read, the map gives an upper bound. */

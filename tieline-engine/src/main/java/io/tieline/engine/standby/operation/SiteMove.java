@@ -1,5 +1,6 @@
 package io.tieline.engine.standby.operation;
 
+import java.util.Map;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.engine.history.QuotaForecast;
 import io.tieline.engine.recovery.SiteConfirmation;
@@ -127,13 +128,14 @@ public final class SiteMove {
   private CompletableFuture<Void> checkHistoryCapacity(ClusterSurvey survey) {
     SiteMap placed = placeSite(getSite(), getSite().epoch().seedId());
     return QuotaForecast.collectForecast(
-            admin, map.withSite(placed), survey.statuses().stream().map(NodeStatus::node).toList())
-        .thenAccept(forecast -> {
+            admin, map, survey.statuses().stream().map(NodeStatus::node).toList())
+        .thenAccept(present -> {
+          QuotaForecast forecast = present.withChanges(map.withSite(placed), Map.of());
           forecast.checkComplete(placed);
-          String deficits = forecast.describeArrivalDeficits(placed);
+          String deficits = forecast.describeArrivalDeficits(placed, present);
           if (!deficits.isEmpty()) {
             throw new IllegalStateException(
-                "the nodes of site %s have no room for the history of site %s, so the move would expire the oldest of it; the site has not moved:%s"
+                "the nodes of site %s or of its standby have no room for the history of site %s, so the move would expire the oldest history; the site has not moved:%s"
                     .formatted(destinationName, siteName, deficits + QuotaForecast.REMEDY));
           }
         });

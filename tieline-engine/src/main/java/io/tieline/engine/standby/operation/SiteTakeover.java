@@ -226,13 +226,13 @@ public final class SiteTakeover {
         restoredBytes.computeIfPresent(segment.groupId(), (_, sum) -> sum + segment.byteCount());
       }
     }
-    return QuotaForecast.collectForecast(admin, map, reachableNodes)
-        .thenApply(forecast -> {
+    return QuotaForecast.collectForecast(admin, plan.result().map(), reachableNodes)
+        .thenApply(present -> {
           String deficits =
-              forecast.withChanges(map, restoredBytes).describeArrivalDeficits(placed);
+              present.withChanges(map, restoredBytes).describeArrivalDeficits(placed, present);
           if (!deficits.isEmpty()) {
             throw new IllegalStateException(
-                "the nodes of site %s have no room for the history of site %s, so the takeover would expire the oldest history of both; nothing was changed:%s\nRaise their max_history_bytes, free disk space, or add nodes. Or pass --accept-expiry"
+                "the nodes of site %s or of its standby have no room for the history of site %s, so the takeover would expire the oldest history; nothing was changed:%s\nRaise their max_history_bytes, free disk space, or add nodes. Or pass --accept-expiry"
                     .formatted(placed.getHostName(), placed.name(), deficits));
           }
           return plan;
