@@ -16,5 +16,6 @@ Counting exactly would decode every page, a week of history. The page indexes al
 **Cost.** A large move asks every node of up to three sites, and waits 2 s if one is down. Near a quota it also reads up to 1,024 pages at each origin. A move that would fit within 5% of the origin's history can be refused.
 
 **Limit.** A change that adds at most 1/16 to each node's meters is still not checked, however busy they are, so that routine moves wait for no node.
+`MoveQuotaTest.oneBusyMeterThatJoinsManyOthersExpiresNothing` is its expected failure.
 
 **Tests.** `MoveQuotaTest`.

@@ -92,7 +92,8 @@ public final class SegmentReader {
     readPage(page).decodeAllRows(rows);
     int pageStart = index.getStartOffset(page);
     double pageFraction = (offset - pageStart) / (index.getStartOffset(page + 1) - pageStart);
-    return rows.getSeries(Math.clamp((long) (pageFraction * rows.getCount()), 0, rows.getCount() - 1));
+    return rows.getSeries(
+        Math.clamp((long) (pageFraction * rows.getCount()), 0, rows.getCount() - 1));
   }
 
   public RowSource openAllRows() {

@@ -49,7 +49,8 @@ public final class HistoryService {
 
   /**
    * The request is a partition id, and a list of voters' names and limits. The reply is the missing
-   * bytes, a cutoff for each kind, the limit, whether the files use the reserved space, and whether the log is being reclaimed.
+   * bytes, a cutoff for each kind, the limit, whether the files use the reserved space, and whether
+   * the log is being reclaimed.
    */
   static final String STATUS_METHOD = "history.status";
 

@@ -4,15 +4,15 @@ import io.tieline.api.ActorAddress;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import io.tieline.runtime.control.ControlCallback;
-import io.tieline.runtime.wire.WireReader;
-import io.tieline.runtime.wire.WireWriter;
 
 /**
  * The sources of randomly drawn bytes of a partition's stored readings. Report intervals and ages
@@ -63,7 +63,8 @@ public record SourceSample(int drawCount, List<List<ActorAddress>> draws) {
     if (drawCount == 0) {
       return 1;
     }
-    double share = (double) draws.stream().filter(draw -> draw.stream().anyMatch(filter)).count() / drawCount;
+    double share =
+        (double) draws.stream().filter(draw -> draw.stream().anyMatch(filter)).count() / drawCount;
     return Math.min(
         1, share + STANDARD_DEVIATION_COUNT * Math.sqrt(share * (1 - share) / drawCount));
   }
@@ -109,8 +110,10 @@ public record SourceSample(int drawCount, List<List<ActorAddress>> draws) {
     long startBytes = 0;
     for (int draw = 0; draw < DRAW_COUNT && totalBytes > 0; draw++) {
       // One draw in each equal part of the history, so they ascend.
-      long offset = (long) ((draw + service.loop.getRandom().nextDouble()) / DRAW_COUNT * totalBytes);
-      while (index + 1 < segments.size() && startBytes + segments.get(index).byteCount() <= offset) {
+      long offset =
+          (long) ((draw + service.loop.getRandom().nextDouble()) / DRAW_COUNT * totalBytes);
+      while (index + 1 < segments.size()
+          && startBytes + segments.get(index).byteCount() <= offset) {
         startBytes += segments.get(index++).byteCount();
       }
       Segment segment = segments.get(index);

@@ -26,7 +26,12 @@ final class VoterReports {
 
   private static final long WARNING_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
 
-  private record Report(long arrivalNs, long missingBytes, List<Long> cutoffsMs, long limitBytes, boolean usesReservedSpace) {}
+  private record Report(
+      long arrivalNs,
+      long missingBytes,
+      List<Long> cutoffsMs,
+      long limitBytes,
+      boolean usesReservedSpace) {}
 
   private final HistoryService service;
   private final Replica replica;
@@ -146,8 +151,8 @@ final class VoterReports {
   }
 
   /**
-   * Returns whether further readings would fill a voter's disk, because stopped replicas prevent the
-   * expiry, and no running one can keep what it would evict.
+   * Returns whether further readings would fill a voter's disk, because stopped replicas prevent
+   * the expiry, and no running one can keep what it would evict.
    */
   boolean exhaustsDisk() {
     return exhaustsDisk;

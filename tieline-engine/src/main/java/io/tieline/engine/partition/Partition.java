@@ -1,6 +1,5 @@
 package io.tieline.engine.partition;
 
-import java.util.Objects;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.history.ReadingHistory;
@@ -28,6 +27,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.CatalogEdit;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package io.tieline.engine.topology;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.operation.PartitionCreator;
@@ -18,10 +16,12 @@ import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,26 +1,26 @@
 package io.tieline.engine.topology;
 
-import java.util.function.ToDoubleFunction;
-import java.util.Objects;
-import io.tieline.protocol.admin.StandbyLayout;
-import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.engine.history.SourceSample;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.QuotaForecast;
+import io.tieline.engine.history.SourceSample;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.topology.planning.ClusterTopology;
 import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
 
 /** Refuses a topology change whose moved readings would make their new nodes expire history. */
 final class PlanQuotaCheck {

@@ -1,7 +1,5 @@
 package io.tieline.testkit.history;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.tieline.engine.history.ReadingLookup.Fact.DELETED;
 import static io.tieline.testkit.history.HistoryFixture.SECOND;
 import static io.tieline.testkit.history.HistoryFixture.getFiles;
@@ -20,6 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a majority of the voters deletes stored readings, and only through an expiry. */
 final class DiskLimitTest {
@@ -104,7 +104,9 @@ final class DiskLimitTest {
     site.world.runFor(12 * SECOND);
 
     assertThat(site.getCatalog().lastSealedBatch()).isEqualTo(lastBatch);
-    site.cluster.listNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    site.cluster.listNodes().stream()
+        .filter(node -> !node.isRunning())
+        .forEach(SimulatedNode::start);
     site.stopTraffic();
     assertThat(site.getCatalog().expiredBeforeMs()).isZero();
     site.checkEveryReadingIsStoredOnce();

@@ -2,10 +2,12 @@ package io.tieline.testkit.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.store.SegmentQuota;
+import io.tieline.testkit.issue.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +20,7 @@ final class MoveQuotaTest {
   private static final int SITE_C_TRANSFORMER = 4;
   private static final String DEFICIT = "node c-2: its replicas need";
 
-  private final MoveFixture fixture = new MoveFixture(12, PlacementLimits.DEFAULT);
+  private final MoveFixture fixture = new MoveFixture(24, PlacementLimits.DEFAULT);
 
   MoveQuotaTest() {
     fixture.grid.moveMeters(List.of("M11"), SITE_C_TRANSFORMER);
@@ -40,6 +42,19 @@ final class MoveQuotaTest {
 
     assertThatThrownBy(() -> fixture.grid.moveMeters(List.of("M0"), SITE_C_TRANSFORMER))
         .hasMessageContaining(DEFICIT);
+  }
+
+  @Test
+  void oneBusyMeterThatJoinsManyOthersExpiresNothing() {
+    fixture.grid.moveMeters(fixture.grid.listMovingMeterIds().subList(1, 24), SITE_C_TRANSFORMER);
+
+    catchThrowable(() -> fixture.grid.moveMeters(List.of("M0"), SITE_C_TRANSFORMER));
+    fixture.runForSeconds(10);
+
+    long expiredBeforeMs =
+        fixture.getHistory(fixture.locateMeter("M11")).getCatalog().expiredBeforeMs();
+    KnownIssue.expectFailure(
+        "expiredBeforeMs", () -> assertThat(expiredBeforeMs).as("expiredBeforeMs").isZero());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tieline.engine.standby.operation;
 
-import java.util.Map;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.engine.history.QuotaForecast;
 import io.tieline.engine.recovery.SiteConfirmation;
@@ -16,6 +15,7 @@ import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
