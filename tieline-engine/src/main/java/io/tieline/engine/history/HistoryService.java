@@ -154,10 +154,6 @@ public final class HistoryService {
         MissingSegments.METHOD,
         Role.ADMIN,
         (request, reply) -> MissingSegments.handleRequest(this, request, reply));
-    server.register(
-        SourceSample.METHOD,
-        Role.ADMIN,
-        (request, reply) -> SourceSample.handleRequest(this, request, reply));
     HistoryExporter exporter = new HistoryExporter(this);
     server.register(HistoryExporter.EXTRACT_METHOD, Role.NODE, exporter::handleExtract);
     server.register(HistoryExporter.LOSSES_METHOD, Role.NODE, exporter::handleLosses);

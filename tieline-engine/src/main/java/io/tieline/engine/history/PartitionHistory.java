@@ -1,6 +1,5 @@
 package io.tieline.engine.history;
 
-import io.tieline.api.ActorAddress;
 import io.tieline.engine.recording.Recording;
 import io.tieline.raft.Replica;
 import io.tieline.store.CatalogEdit;
@@ -57,9 +56,6 @@ public final class PartitionHistory {
 
     /** Returns whether {@code handle} names a source that has not been removed. */
     boolean hasSource(int handle);
-
-    /** Returns the address of such a source, and then that of its view. */
-    List<ActorAddress> listAddresses(int handle);
   }
 
   private record Leadership(

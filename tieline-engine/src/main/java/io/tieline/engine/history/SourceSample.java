@@ -4,14 +4,16 @@ import io.tieline.api.ActorAddress;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlCallback;
-import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -23,7 +25,7 @@ import java.util.function.Predicate;
  */
 public record SourceSample(int drawCount, List<List<ActorAddress>> draws) {
   /** The request is a partition id. Only its owner answers, with a sample. */
-  static final String METHOD = "history.sample-sources";
+  private static final String METHOD = "history.sample-sources";
 
   private static final int DRAW_COUNT = 1_024;
 
@@ -31,6 +33,11 @@ public record SourceSample(int drawCount, List<List<ActorAddress>> draws) {
   private static final int ALLOWANCE_BYTES = 2_000_000;
 
   private static final int STANDARD_DEVIATION_COUNT = 3;
+
+  /** Returns the address of a source of a partition on this node, and then that of its view. */
+  public interface AddressResolver {
+    List<ActorAddress> listAddresses(int partitionId, int handle);
+  }
 
   private record Position(Segment segment, double fraction) {}
 
@@ -69,8 +76,16 @@ public record SourceSample(int drawCount, List<List<ActorAddress>> draws) {
         1, share + STANDARD_DEVIATION_COUNT * Math.sqrt(share * (1 - share) / drawCount));
   }
 
-  static void handleRequest(HistoryService service, WireReader request, ControlCallback reply) {
-    int partitionId = request.readVarInt();
+  public static void registerMethod(
+      ControlServer server, HistoryService service, AddressResolver resolver) {
+    server.register(
+        METHOD,
+        Role.ADMIN,
+        (request, reply) -> drawSample(service, resolver, request.readVarInt(), reply));
+  }
+
+  private static void drawSample(
+      HistoryService service, AddressResolver resolver, int partitionId, ControlCallback reply) {
     PartitionHistory history = service.findHistory(partitionId);
     if (history == null || !history.host.isProvenOwner()) {
       reply.onFailure("this node does not own partition " + partitionId);
@@ -91,7 +106,11 @@ public record SourceSample(int drawCount, List<List<ActorAddress>> draws) {
             },
             succeeded -> {
               if (succeeded && history.host.isProvenOwner()) {
-                reply.onSuccess(encodeSample(history, seriesList));
+                reply.onSuccess(
+                    encodeSample(
+                        history,
+                        seriesList,
+                        handle -> resolver.listAddresses(partitionId, handle)));
               } else {
                 reply.onFailure("a segment or the owner of partition " + partitionId + " changed");
               }
@@ -122,14 +141,14 @@ public record SourceSample(int drawCount, List<List<ActorAddress>> draws) {
     return positions;
   }
 
-  private static WireWriter encodeSample(PartitionHistory history, List<Long> seriesList) {
+  private static WireWriter encodeSample(
+      PartitionHistory history, List<Long> seriesList, IntFunction<List<ActorAddress>> addresses) {
     return new WireWriter()
         .writeVarLong(seriesList.size())
         .writeList(
             seriesList.stream().filter(history::ownsSeries).toList(),
             (output, series) ->
                 output.writeList(
-                    history.host.listAddresses(ReadingHistory.getHandle(series)),
-                    MapCodec::writeAddress));
+                    addresses.apply(ReadingHistory.getHandle(series)), MapCodec::writeAddress));
   }
 }

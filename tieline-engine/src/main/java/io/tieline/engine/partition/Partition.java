@@ -1,6 +1,5 @@
 package io.tieline.engine.partition;
 
-import io.tieline.api.ActorAddress;
 import io.tieline.engine.history.PartitionHistory;
 import io.tieline.engine.history.ReadingHistory;
 import io.tieline.engine.partition.change.EditScope;
@@ -27,7 +26,6 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.store.CatalogEdit;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,14 +155,6 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
     return graph != null
         && handle < graph.getSources().getCount()
         && !graph.getSources().isRemoved(handle);
-  }
-
-  @Override
-  public List<ActorAddress> listAddresses(int handle) {
-    ActorGraph graph = Objects.requireNonNull(state.getGraph());
-    return List.of(
-        graph.getSourceAddress(handle),
-        graph.getViews().getNode(graph.getSources().getView(handle)).address());
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.history.HistoryService;
 import io.tieline.engine.history.PartitionHistory;
+import io.tieline.engine.history.SourceSample;
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
@@ -326,6 +327,14 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
     return graph == null ? 0 : partition.estimateElapsedMs(graph);
   }
 
+  private List<ActorAddress> listSourceAddresses(int partitionId, int handle) {
+    ActorGraph graph =
+        Objects.requireNonNull(Objects.requireNonNull(partitions.get(partitionId)).getGraph());
+    return List.of(
+        graph.getSourceAddress(handle),
+        graph.getViews().getNode(graph.getSources().getView(handle)).address());
+  }
+
   /** Returns the heap that the sources of this node's replica take; 0 without one. */
   public long countTableBytes(int partitionId) {
     Partition partition = partitions.get(partitionId);
@@ -346,6 +355,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
   }
 
   public void registerControlMethods(ControlServer server) {
+    SourceSample.registerMethod(server, historyService, this::listSourceAddresses);
     FeedMethods.registerMethods(server, this);
     RuleMethods.registerMethods(server, this);
     server.register(

@@ -48,7 +48,8 @@ final class MoveQuotaTest {
   void oneBusyMeterThatJoinsManyOthersExpiresNothing() {
     fixture.grid.moveMeters(fixture.grid.listMovingMeterIds().subList(1, 24), SITE_C_TRANSFORMER);
 
-    catchThrowable(() -> fixture.grid.moveMeters(List.of("M0"), SITE_C_TRANSFORMER));
+    // A refusal would be a right outcome.
+    var _ = catchThrowable(() -> fixture.grid.moveMeters(List.of("M0"), SITE_C_TRANSFORMER));
     fixture.runForSeconds(10);
 
     long expiredBeforeMs =
