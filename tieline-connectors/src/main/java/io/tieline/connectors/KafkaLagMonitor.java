@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  * <p>A new partition takes keys from the others, and a slow meter may not report for a long time.
  * This feed therefore waits for a new or empty partition until it has records and another feed, and
  * then starts a new instance, which confirms none of the earlier values.
+ *
+ * <p>A record without a key says nothing about the partition of its meter's next one. After such a record this feed always waits for every partition.
  */
 final class KafkaLagMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaLagMonitor.class);
@@ -55,6 +57,7 @@ final class KafkaLagMonitor {
   private final Set<TopicPartition> usedPartitions = new HashSet<>();
 
   private Map<TopicPartition, OffsetAndMetadata> groupOffsets = Map.of();
+  private boolean unkeyed;
 
   KafkaLagMonitor(KafkaSource.Options options, String feed, long silentAfterMs) {
     this.options = options;
@@ -102,6 +105,18 @@ final class KafkaLagMonitor {
     }
   }
 
+  /** Must precede the write of a record that has no key. */
+  void recordMissingKey() {
+    if (!unkeyed && !options.partitions().isEmpty()) {
+      unkeyed = true;
+      // These may lack the partitions of other processes.
+      pendingSamples.clear();
+      LOGGER.warn(
+          "a record of {} has no key, so this feed is behind whenever the source of any partition is; key the records by meter",
+          options.topic());
+    }
+  }
+
   /** Returns whether the feed has stopped waiting for a new partition, and so must restart. */
   boolean releaseNewPartitions() {
     return newPartitions.removeIf(
@@ -112,6 +127,7 @@ final class KafkaLagMonitor {
   boolean dependsOnPartition(TopicPartition partition) {
     OffsetAndMetadata offset = groupOffsets.get(partition);
     return options.selectsPartition(partition)
+        || unkeyed
         || offset == null
         || !hasOtherFeed(partition)
         || newPartitions.contains(partition)
@@ -190,6 +206,6 @@ final class KafkaLagMonitor {
 
   /** Returns whether other feeds need not wait for the offsets of {@code partitions}. */
   boolean hasTagged(Set<TopicPartition> partitions) {
-    return taggedPartitions.containsAll(partitions);
+    return !unkeyed && taggedPartitions.containsAll(partitions);
   }
 }

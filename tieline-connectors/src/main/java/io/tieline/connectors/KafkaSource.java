@@ -482,6 +482,9 @@ public final class KafkaSource implements Source {
     long firstCurrentOffset =
         monitor.findFirstCurrentOffset(partition, EventWriter.createFeedMark());
     for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (record.key() == null && record.value() != null) {
+        monitor.recordMissingKey();
+      }
       MessageAge age =
           record.offset() >= firstCurrentOffset ? MessageAge.CURRENT : MessageAge.BACKLOG;
       writeRecord(sink, partition, record, age, replay, delivery);

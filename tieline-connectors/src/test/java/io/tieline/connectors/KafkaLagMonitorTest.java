@@ -65,6 +65,15 @@ final class KafkaLagMonitorTest {
   }
 
   @Test
+  void waitsForEveryPartitionAfterARecordWithoutAKey() {
+    monitor.setGroupOffsets(createOffsets(createMonitor("second", 1), 6));
+    monitor.recordMissingKey();
+    addSample(monitor, 100, 10, 10);
+    addSample(monitor, 101, 10, 11);
+    assertThat(monitor.pollFeedMark(Map.of(FIRST, 10L))).hasValue(100 * SECOND_NS);
+  }
+
+  @Test
   void restartsTheFeedWhenItStopsWaitingForANewPartition() {
     addSample(monitor, 100, 10, 0);
     monitor.setGroupOffsets(createOffsets(createMonitor("second", 1), 6));
