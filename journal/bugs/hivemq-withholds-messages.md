@@ -7,7 +7,7 @@
 | Run | Before | After |
 |---|---|---|
 | One unknown meter, 1,400 readings in 6 minutes | 1,074 saved, and the other meter's view stale for 7 s | All saved, always fresh |
-| A site paused, 800 readings per meter | The healthy meter had 479, and was stale in 784 reads | All saved, stale in 30 reads before the last change |
+| A site paused, 800 readings per meter | The healthy meter had 479, and was stale in 784 reads | All saved, always fresh |
 
 **Cause.** The source assumed that a broker keeps delivering while earlier messages are unacknowledged. MQTT does not require that.
 
