@@ -17,6 +17,8 @@ Failures that the developers, also models, saw and did not trace:
 - `verify cluster` on shared cores reported 202 `SLOW_REPLY` and 156 `SLOW_HEAL` on 34799a18, and `FALSE_STALE` in another run at a load average of 60.
 - A full `bench backfill` on 8 cores ended with too low a `reading_count`. Its generator did not resend `OVERLOADED` readings; it now does, and [a twentieth of that size is correct](bugs/low-count-after-backfill.md).
 
+No reproduction or fix was tried for the leads of `add-node` and `take-over-site` above, the Kafka source's clock step below, or the open cases of [feed instances](feed-instances.md).
+
 From the developers' reading:
 
 - A rule accepts a scan whose source count equals its view's. While two equally large transformers swap their partitions, one can count twice and the other not at all. A restore would need two such scans in a row; a shed's record of the load needs one.

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * This feed therefore waits for a new or empty partition until it has records and another feed, and
  * then starts a new instance, which confirms none of the earlier values.
  *
- * <p>A record without a key says nothing about the partition of its meter's next one. After such a record this feed always waits for every partition.
+ * <p>A record without a key says nothing about the partition of its meter's next one. After such a
+ * record this feed always waits for every partition.
  */
 final class KafkaLagMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaLagMonitor.class);
