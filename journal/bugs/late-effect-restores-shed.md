@@ -16,6 +16,9 @@ is still past the shed threshold, and has fallen by less than the distance betwe
 
 Only the fix was built.
 
+The first version estimated the sum at the shed from the baseline's sample. A model that tested it found errors of up to 16% with 10,000 meters of which a quarter export, which counted as an effect.
+The baseline now stores the exact sum (`ShedBaselineTest.aSampleKeepsTheExactTotalWeight`).
+
 **Cost.** After a shed without a visible effect, a sudden fall of the demand restores only after `restore_after_ms`. A gradual one must exceed the restore threshold by what fell until the effect's end.
 A receiver that changes no load needs `shed_effect_ms: 0`. `RepeatedShedTest.aSupersededRestoreEndsAManualShedIfItIsConfirmed` had such a receiver, which now takes 300 W.
 

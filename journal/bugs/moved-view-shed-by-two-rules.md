@@ -19,9 +19,12 @@ A single listing does not suffice: the destination of a move sees the same, and 
 **Third fix.** A model that tested the first fix moved a shed transformer twice within 4 s. It was then in two sets when the first rule dropped it, so two rules could continue the shed, and neither did.
 One edit now gives a view to the rules of one `below` only.
 
+**Fourth fix.** The second fix caused a missing shed, which a model that tested it found. While the former `below`'s site was down, nothing dropped the view or marked it there, so the new rule never covered it.
+The new set's own mark now ends the wait, also from incomplete listings, unless the former rule would send the same commands. Until the heal, both rules can then shed the view.
+
 **Cost.** A hold that is running at the handover starts anew. A shared view gets its second rules about 20 s late.
 
 **Limit.** A rule with another webhook cannot restore the former rule's shed, which awaits a dispatcher. It sheds too if the overload lasts, as it would if the move had come 5 s later.
 
 **Test.** `WildcardRuleTest.aViewThatMovesBetweenTwoRulesIsShedOnce`, `aRuleWithOtherThresholdsContinuesTheShedOfAMovedView`, `rulesWithDifferentWebhooksNeverCoverAMovedViewTogether`,
-`aViewThatMovesRepeatedlyIsShedOnceAndRestored` and `bothRulesCoverAViewThatGetsASecondAncestorOfOneType`.
+`aViewThatMovesRepeatedlyIsShedOnceAndRestored`, `aMovedViewGetsItsNewRuleWhileTheFormerAncestorIsUnreachable` and `bothRulesCoverAViewThatGetsASecondAncestorOfOneType`.

@@ -137,9 +137,7 @@ final class PolicyReplicator {
         book.policy.withViews(
             wildcard,
             LongStream.concat(result.views().streamHashes(), retained.streamHashes()),
-            result.complete()
-                ? findSharedViews(wildcard, result.views())
-                : book.policy.getSharedViews(wildcard).streamHashes());
+            findSharedViews(wildcard, result.views()));
     if (policy == book.policy) {
       return;
     }
@@ -155,7 +153,7 @@ final class PolicyReplicator {
     }
   }
 
-  /** Returns {@link RulePolicy#getSharedViews} after a complete listing of {@code listedViews}. */
+  /** Returns {@link RulePolicy#getSharedViews} after a listing of {@code listedViews}. */
   private LongStream findSharedViews(Rule wildcard, ViewSet listedViews) {
     String key = RulePolicy.formatViewSetKey(wildcard);
     List<ViewSet> otherSets = book.policy.listOtherViewSets(wildcard);

@@ -215,6 +215,23 @@ class WildcardRuleTest {
         .containsExactly(Action.RESTORE, Action.RESTORE, Action.NONE);
   }
 
+  /** Site b owns the substation S-b, from which T1 moves within site a. */
+  @Test
+  void aMovedViewGetsItsNewRuleWhileTheFormerAncestorIsUnreachable() {
+    fixture.substationIds = new String[] {"S-a", "S-b", "S-b", "S-b"};
+    applyRulesWithDifferentThresholds(fixture.webhookUrl);
+    fixture.substationIds[1] = "S-a";
+    changeTopology();
+    cluster.listNodes("b").forEach(SimulatedNode::kill);
+    gateway.endMeter = 20;
+    fixture.runFor(20_000);
+
+    gateway.powerW = 125;
+    fixture.runFor(3_000);
+
+    assertThat(fixture.listCommands()).containsExactly("SHED T0", "SHED T1");
+  }
+
   /** T0 to T2 stay below a substation each, and T3 moves among them. */
   @Test
   void aViewThatMovesRepeatedlyIsShedOnceAndRestored() {

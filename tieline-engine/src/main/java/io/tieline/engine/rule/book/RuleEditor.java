@@ -276,7 +276,8 @@ public final class RuleEditor {
   /**
    * A moved view enters one {@link Rule#below} seconds before it leaves another, and after several
    * moves it is in several. The rules of one keep it until it leaves that, so that only they decide
-   * and the next ones can continue their sheds.
+   * and the next ones can continue their sheds. That ancestor's site can be unreachable, so a rule
+   * waits only until the view counts as shared, unless the sibling sends the same commands.
    *
    * @param addedKeys the states that this edit adds
    */
@@ -288,8 +289,9 @@ public final class RuleEditor {
       RuleState state = book.rules.get(key);
       if (((state != null && !state.removed) || addedKeys.contains(key))
           && policy.getViewSet(sibling).containsView(view)
-          && !(policy.getSharedViews(sibling).containsView(view)
-              && policy.getSharedViews(wildcard).containsView(view))) {
+          && !(policy.getSharedViews(wildcard).containsView(view)
+              && (policy.getSharedViews(sibling).containsView(view)
+                  || !hasSameCommands(wildcard, sibling)))) {
         return true;
       }
     }
@@ -566,12 +568,16 @@ public final class RuleEditor {
    */
   private boolean isRenaming(Rule rule, Rule other) {
     return rule.view().equals(other.view())
-        && rule.field().equals(other.field())
-        && rule.webhookUrl().equals(other.webhookUrl())
-        && ((rule.threshold() == other.threshold()
-                && rule.restoreThreshold() == other.restoreThreshold()
-                && rule.holdMs() == other.holdMs())
+        && (hasSameCommands(rule, other)
             || (book.format5 && book.policy.areCounterparts(rule, other)));
+  }
+
+  private static boolean hasSameCommands(Rule rule, Rule other) {
+    return rule.field().equals(other.field())
+        && rule.threshold() == other.threshold()
+        && rule.restoreThreshold() == other.restoreThreshold()
+        && rule.holdMs() == other.holdMs()
+        && rule.webhookUrl().equals(other.webhookUrl());
   }
 
   /** Ends the retries of {@code command}, which the receiver may or may not have executed. */

@@ -146,7 +146,7 @@ public final class RulePolicy {
 
   /**
    * Returns the views that have stayed both below {@code wildcard} and in one of its {@link
-   * #listOtherViewSets}, as those with two ancestors of one type do.
+   * #listOtherViewSets}, because they have two ancestors of one type or that set is outdated.
    */
   public ViewSet getSharedViews(Rule wildcard) {
     return viewSets.getOrDefault(formatSharedViewsKey(wildcard), ViewSet.EMPTY);

@@ -128,7 +128,7 @@ public record ScanResult(
         && !baseline.isMeasured()
         && isAdditive()
         && shedCondition.isMetBy(value)
-        && baseline.estimateTotalWeight() - shedCondition.computeSignedWeight(value)
+        && (double) baseline.getTotalWeight() - shedCondition.computeSignedWeight(value)
             < Math.abs((double) shedCondition.threshold() - request.condition().threshold());
   }
 

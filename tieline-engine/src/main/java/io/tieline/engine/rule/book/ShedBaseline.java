@@ -60,11 +60,18 @@ public final class ShedBaseline {
     /** The sample has {@link #MAX_SOURCE_COUNT} sources with at least this priority. */
     private double minPriority;
 
+    private long totalWeight;
+
     private static double computePriority(long hash, long weight) {
       return Math.abs(weight) / (((hash >>> 11) + 1) * 0x1p-53);
     }
 
     public void addSource(long hash, long weight) {
+      totalWeight = addSignedWeights(totalWeight, weight);
+      offerSource(hash, weight);
+    }
+
+    private void offerSource(long hash, long weight) {
       double priority = computePriority(hash, weight);
       if (priority < minPriority) {
         omitPriority(priority);
@@ -104,8 +111,9 @@ public final class ShedBaseline {
     /** Adds the sources of another partition. */
     void addBaseline(ShedBaseline other) {
       samplingWeight = Math.max(samplingWeight, other.samplingWeight);
+      totalWeight = addSignedWeights(totalWeight, other.totalWeight);
       for (int index = 0; index < other.hashes.length; index++) {
-        addSource(other.hashes[index], other.weights[index]);
+        offerSource(other.hashes[index], other.weights[index]);
       }
     }
 
@@ -129,7 +137,7 @@ public final class ShedBaseline {
         int position = Arrays.binarySearch(hashes, 0, count, sources.getLong(index));
         weights[position] = Math.max(weights[position], sources.getLong(index + 1));
       }
-      return new ShedBaseline(Arrays.copyOf(hashes, count), weights, samplingWeight);
+      return new ShedBaseline(Arrays.copyOf(hashes, count), weights, samplingWeight, totalWeight);
     }
   }
 
@@ -139,14 +147,17 @@ public final class ShedBaseline {
   private final long[] weights;
   private final long samplingWeight;
 
+  /** The weight of all sources, also of those that the sample omits. */
+  private final long totalWeight;
+
   /** By the index in {@link #hashes}. An unsettled source has -1 minus a lower bound. */
   private final long[] reductions;
 
   private final Stage stage;
   private final boolean mayHaveReductions;
 
-  private ShedBaseline(long[] hashes, long[] weights, long samplingWeight) {
-    this(hashes, weights, samplingWeight, new long[hashes.length], Stage.OPEN, true);
+  private ShedBaseline(long[] hashes, long[] weights, long samplingWeight, long totalWeight) {
+    this(hashes, weights, samplingWeight, totalWeight, new long[hashes.length], Stage.OPEN, true);
     Arrays.fill(reductions, UNSETTLED);
   }
 
@@ -154,12 +165,14 @@ public final class ShedBaseline {
       long[] hashes,
       long[] weights,
       long samplingWeight,
+      long totalWeight,
       long[] reductions,
       Stage stage,
       boolean mayHaveReductions) {
     this.hashes = hashes;
     this.weights = weights;
     this.samplingWeight = samplingWeight;
+    this.totalWeight = totalWeight;
     this.reductions = reductions;
     this.stage = stage;
     this.mayHaveReductions = mayHaveReductions;
@@ -168,7 +181,8 @@ public final class ShedBaseline {
   private ShedBaseline withReductions(long[] newReductions, Stage newStage) {
     boolean hasAny =
         newStage != Stage.MEASURED || Arrays.stream(newReductions).anyMatch(value -> value != 0);
-    return new ShedBaseline(hashes, weights, samplingWeight, newReductions, newStage, hasAny);
+    return new ShedBaseline(
+        hashes, weights, samplingWeight, totalWeight, newReductions, newStage, hasAny);
   }
 
   /** FNV-1a with the finalizer of MurmurHash3. Hashes are stored, so it must never change. */
@@ -201,13 +215,13 @@ public final class ShedBaseline {
     return Math.max(1, (double) samplingWeight / Math.max(1, Math.abs(weights[index])));
   }
 
-  /** Returns the sum of all sources' weights, which is exact unless they are sampled. */
-  double estimateTotalWeight() {
-    double totalWeight = 0;
-    for (int index = 0; index < weights.length; index++) {
-      totalWeight += weights[index] * computeScale(index);
-    }
+  long getTotalWeight() {
     return totalWeight;
+  }
+
+  private static long addSignedWeights(long weight, long otherWeight) {
+    return FrozenValues.clampWeight(
+        FrozenValues.clampWeight(weight) + FrozenValues.clampWeight(otherWeight));
   }
 
   public boolean isEmpty() {
@@ -287,7 +301,7 @@ public final class ShedBaseline {
 
   /** Returns this baseline as the entries of format 4 merge it. */
   ShedBaseline withoutSettlements() {
-    return new ShedBaseline(hashes, weights, samplingWeight);
+    return new ShedBaseline(hashes, weights, samplingWeight, totalWeight);
   }
 
   /**
@@ -313,6 +327,11 @@ public final class ShedBaseline {
             builder.addSource(hash, weight);
           }
         });
+    builder.totalWeight = other.totalWeight;
+    for (int index = 0; index < hashes.length; index++) {
+      long reduction = (long) (getMinReduction(index) * computeScale(index));
+      builder.totalWeight = addSignedWeights(builder.totalWeight, reduction);
+    }
     ShedBaseline merged = builder.build();
     long[] newReductions = new long[merged.hashes.length];
     for (int position = 0; position < newReductions.length; position++) {
@@ -339,7 +358,8 @@ public final class ShedBaseline {
   }
 
   void write(WireWriter output) {
-    output.writeVarLong(hashes.length).writeVarLong(samplingWeight).writeVarLong(stage.ordinal());
+    output.writeVarLong(hashes.length).writeVarLong(samplingWeight);
+    output.writeSignedVarLong(totalWeight).writeVarLong(stage.ordinal());
     // An open baseline has the lower bounds of an earlier shed that was merged into it.
     boolean hasReductions = Arrays.stream(reductions).anyMatch(value -> value != UNSETTLED);
     output.writeBoolean(hasReductions);
@@ -353,7 +373,9 @@ public final class ShedBaseline {
 
   static ShedBaseline read(WireReader input) {
     int count = input.readCount();
-    ShedBaseline baseline = new ShedBaseline(new long[count], new long[count], input.readVarLong());
+    ShedBaseline baseline =
+        new ShedBaseline(
+            new long[count], new long[count], input.readVarLong(), input.readSignedVarLong());
     Stage stage = input.readEnum(Stage.values());
     boolean hasReductions = input.readBoolean();
     for (int index = 0; index < count; index++) {
@@ -364,7 +386,7 @@ public final class ShedBaseline {
     return baseline.withReductions(baseline.reductions, stage);
   }
 
-  /** Format 4 has only the sources with positive weights. */
+  /** Format 4 has only the sources with positive weights, and no total. */
   static ShedBaseline readFormat4(WireReader input) {
     long[] hashes = new long[input.readCount()];
     long[] weights = new long[hashes.length];
@@ -372,7 +394,7 @@ public final class ShedBaseline {
       hashes[index] = input.readLong();
       weights[index] = input.readVarLong();
     }
-    ShedBaseline baseline = new ShedBaseline(hashes, weights, input.readVarLong());
+    ShedBaseline baseline = new ShedBaseline(hashes, weights, input.readVarLong(), 0);
     return input.readBoolean() ? baseline.withFormerReductions(readFormat4(input)) : baseline;
   }
 

@@ -35,6 +35,12 @@ final class ShedBaselineTest {
     return ShedBaseline.read(new WireReader(output.toByteArray()));
   }
 
+  @Test
+  void aSampleKeepsTheExactTotalWeight() {
+    long[] powersW = new Random(1).longs(10_000, -8_000, 12_000).toArray();
+    assertThat(createBaseline(powersW).getTotalWeight()).isEqualTo(Arrays.stream(powersW).sum());
+  }
+
   @ParameterizedTest
   @CsvSource({
     "4096, 0.05, 0",
