@@ -13,7 +13,8 @@ with three standard deviations added. Every check now includes the standby's sit
 
 Counting exactly would decode every page, a week of history. The page indexes alone were rejected too: a page can hold busy and slow meters, and has no bytes per series.
 
-**Cost.** A large move asks every node of up to three sites, and waits 2 s if one is down. Near a quota it also reads up to 1,024 pages at each origin. A move that would fit within 5% of the origin's history can be refused.
+**Cost.** A large move asks every node of up to three sites, and waits 2 s if one is down. It omits a standby that the plan has found unreachable:
+waiting for it let a reconciliation overtake a change in `ReconciliationTest`. Near a quota it also reads up to 1,024 pages at each origin. A move that would fit within 5% of the origin's history can be refused.
 
 **Limit.** A change that adds at most 1/16 to each node's meters is still not checked, however busy they are, so that routine moves wait for no node.
 `MoveQuotaTest.oneBusyMeterThatJoinsManyOthersExpiresNothing` is its expected failure.

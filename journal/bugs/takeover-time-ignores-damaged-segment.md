@@ -19,6 +19,8 @@ Without `--confirm` the command compares the holders' files with their catalogs.
 
 The map keeps the checkpoints' time, from which the Kafka source replays. A replay into a lost range gets `retry` until an operator acts, so an earlier start could stop the source for all sites.
 
+A model that tested the fix ran the advised `acknowledge-loss` at once. It did nothing, because an owner logs a loss only after 20 s. The takeover now waits for that.
+
 **Cost.** The command returns only after the holders have read the history once; the site serves meanwhile, and the checkpoints' time is printed first. Merges on those nodes share the queue with that read.
 
 **Limit.** A last copy that is damaged after its verification is reported by `cluster status --check`, and by repeating the command.

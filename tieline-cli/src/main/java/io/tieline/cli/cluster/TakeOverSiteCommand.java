@@ -2,11 +2,13 @@ package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.BackupDirectory;
+import io.tieline.engine.history.HistoryAudit;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.PartitionVerifier;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.store.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -78,6 +80,9 @@ final class TakeOverSiteCommand extends SessionSubcommand {
             audited.copyUnixMs(),
             outcome.unreachableSites(),
             MissingHistory.summarizeSegments(audited.missingSegments()));
+    if (result.confirmed() && !audited.missingSegments().stream().allMatch(Segment::lost)) {
+      waitUntilLossesAreLogged(session, outcome.map(), sites.getFirst());
+    }
     boolean unverified =
         confirmed
             && outcome.unreachableSites().isEmpty()
@@ -107,6 +112,16 @@ final class TakeOverSiteCommand extends SessionSubcommand {
         ? session.runOperation(admin -> SiteTakeover.auditHistory(admin, outcome))
         : outcome.withMissingSegments(
             RestoreCommand.findMissingSegments(session, outcome.map(), sites, backup));
+  }
+
+  private void waitUntilLossesAreLogged(AdminSession session, ClusterMap map, SiteMap site)
+      throws IOException, InterruptedException {
+    printProgress("segments are missing; waiting until their owners count them as lost");
+    if (!session.runOperation(
+        admin -> new HistoryAudit(admin, map).waitUntilLossesAreLogged(site))) {
+      printProgress(
+          "some do not count as lost yet; run 'cluster acknowledge-loss' only once 'cluster status' reports them");
+    }
   }
 
   private String formatResult(Result result) {

@@ -34,6 +34,10 @@ public final class HistoryAudit {
   private static final String VERIFY_METHOD = "history.find-verified";
 
   private static final int LANE_COUNT = 16;
+  private static final long POLL_INTERVAL_NS = 1_000_000_000;
+
+  /** Twice the time after which an owner logs a segment as lost. */
+  private static final long LOSS_WAIT_NS = 40_000_000_000L;
 
   /** One request verifies this much, or one larger segment. */
   private static final int MAX_VERIFIED_BYTES = 32 << 20;
@@ -86,6 +90,26 @@ public final class HistoryAudit {
                         remainingSegments.removeIf(
                             segment -> report.acknowledgedIds().contains(segment.id()))))
         .thenApply(ignored -> remainingSegments);
+  }
+
+  /**
+   * Waits until the owners have logged each missing segment of {@code site} as lost, since only
+   * such a loss can be acknowledged. Returns false after a timeout, as while a replica is down.
+   */
+  public CompletableFuture<Boolean> waitUntilLossesAreLogged(SiteMap site) {
+    return pollLosses(site, admin.getLoop().getNowNs() + LOSS_WAIT_NS);
+  }
+
+  private CompletableFuture<Boolean> pollLosses(SiteMap site, long deadlineNs) {
+    return findMissingSegments(List.of(site))
+        .thenCompose(segments -> {
+          boolean logged = segments.stream().allMatch(Segment::lost);
+          return logged || admin.getLoop().getNowNs() >= deadlineNs
+              ? CompletableFuture.completedFuture(logged)
+              : admin
+                  .waitForDuration(POLL_INTERVAL_NS)
+                  .thenCompose(ignored -> pollLosses(site, deadlineNs));
+        });
   }
 
   private CompletableFuture<List<Segment>> auditPartition(PartitionInfo partition) {

@@ -132,8 +132,7 @@ public final class PartitionSplitter {
                               .computeInBackground(
                                   () -> planBatches(current, siteIndex, partCounts))
                               .thenCompose(batches ->
-                                  checkQuotas(current.map(), batches)
-                                      .thenApply(ignored -> batches)));
+                                  checkQuotas(current, batches).thenApply(ignored -> batches)));
                 }))
         .thenCompose(batches ->
             AdminClient.runInLanes(batches.iterator(), 1, batch -> moveBatch(editor, batch)))
@@ -142,7 +141,7 @@ public final class PartitionSplitter {
 
   /** Covers the whole split, since each batch alone adds little. */
   private CompletableFuture<Boolean> checkQuotas(
-      ClusterMap current, List<Map<ActorAddress, Move>> batches) {
+      ClusterTopology current, List<Map<ActorAddress, Move>> batches) {
     Map<PlanQuotaCheck.Transfer, Set<ActorAddress>> movedViews = new HashMap<>();
     for (Map<ActorAddress, Move> batch : batches) {
       batch.forEach((view, move) ->

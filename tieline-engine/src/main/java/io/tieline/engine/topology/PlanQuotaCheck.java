@@ -45,7 +45,7 @@ final class PlanQuotaCheck {
             .add(move.address());
       }
     }
-    return checkTransfers(admin, plan.base().map(), movedActors);
+    return checkTransfers(admin, plan.base(), movedActors);
   }
 
   /**
@@ -53,22 +53,29 @@ final class PlanQuotaCheck {
    * history is measured only if the whole history of their origins would not fit.
    */
   static CompletableFuture<Boolean> checkTransfers(
-      AdminClient admin, ClusterMap map, Map<Transfer, Set<ActorAddress>> movedActors) {
-    return QuotaForecast.collectForecast(admin, map, listAffectedNodes(map, movedActors.keySet()))
+      AdminClient admin, ClusterTopology base, Map<Transfer, Set<ActorAddress>> movedActors) {
+    ClusterMap map = base.map();
+    return QuotaForecast.collectForecast(admin, map, listAffectedNodes(base, movedActors.keySet()))
         .thenCompose(present ->
             describeDeficits(present, map, movedActors.keySet(), _ -> 1).isEmpty()
                 ? CompletableFuture.completedFuture(true)
                 : checkMeasuredShares(admin, map, movedActors, present));
   }
 
-  /** Includes the nodes that keep a standby copy of a destination, which grows too. */
-  private static List<NodeInfo> listAffectedNodes(ClusterMap map, Set<Transfer> transfers) {
+  /**
+   * Includes the nodes that keep a standby copy of a destination, which grows too. A change during
+   * a network partition does not wait for them.
+   */
+  private static List<NodeInfo> listAffectedNodes(ClusterTopology base, Set<Transfer> transfers) {
+    ClusterMap map = base.map();
     Set<NodeInfo> nodes = new HashSet<>();
     for (Transfer transfer : transfers) {
       SiteMap destination = map.getHomeSite(transfer.destinationId());
       nodes.addAll(map.getHomeSite(transfer.originId()).nodes());
       nodes.addAll(destination.nodes());
-      StandbyLayout.findStandbySite(map, destination).ifPresent(site -> nodes.addAll(site.nodes()));
+      StandbyLayout.findStandbySite(map, destination)
+          .filter(base.listReachableSites()::contains)
+          .ifPresent(site -> nodes.addAll(site.nodes()));
     }
     return map.listNodes().stream().filter(nodes::contains).toList();
   }

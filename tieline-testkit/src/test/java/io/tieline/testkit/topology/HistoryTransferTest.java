@@ -311,7 +311,11 @@ final class HistoryTransferTest {
     assertThat(result.completeUnixMs()).isEqualTo(damaged.minSavedMs());
     assertThat(result.copyUnixMs()).isGreaterThan(damaged.maxSavedMs());
     getFiles("b-1").getInventory().setMaxBytes(0);
-    runForSeconds(30);
+    HistoryAudit audit = new HistoryAudit(cluster.createAdminClient("c"), result.map());
+    assertThat(
+            cluster.waitForResult(
+                audit.waitUntilLossesAreLogged(result.map().getSites().getFirst())))
+        .isTrue();
     cluster.waitForResult(
         LossAcknowledgement.acknowledgeLosses(cluster.createAdminClient("c"), fixture.getMap()));
     fixture.checkExactAfterReplay(result.completeUnixMs());
