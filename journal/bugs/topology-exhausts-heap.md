@@ -32,7 +32,8 @@ The last column follows from the formula; the refusal of 600,000 was also run.
 That limit was just above the largest topology that loaded, so it accepted topologies that crashed later. The advice of 800 B per meter was wrong too, as the third row below shows.
 
 **Second fix.** The limit is now that of a node with traffic: six times the fixed arrays, 984 B per meter, and 8 KiB per view. The catalog applies the meters' part to each replica that it assigns, since the replacement of
-a dead node can double a node's meters. A node that hosts a second site needs four times its measured tables. A restore keeps 65%, so that the original heaps suffice.
+a dead node can double a node's meters. It accepts a spare with as much heap per meter as a present replica: a model that tested the fix saw that an equal node could otherwise replace none after an upgrade or a takeover.
+A node that hosts a second site needs four times its measured tables. A restore keeps 65%, so that the original heaps suffice.
 
 One node on three shared cores, one run each, with `load --sequences mixed --check` for 25 or 30 s. Each meter reported every 2 s, and every 3.4 s in the row with 512 MiB.
 
@@ -49,8 +50,9 @@ One node on three shared cores, one run each, with `load --sequences mixed --che
 | 256 | 271,000 | 108 | 69 | 135 MB | at the limit |
 
 **What remains.** The limit is an estimate for the grid's rows and that rate. It does not count long ids, the state of rules, or gains below 1,000 sources in one change, and a node can restart with a smaller heap.
+A drain prefers the nodes that have the heap, but takes another if none has.
 
 **Cost.** A change that gives a node 1,000 sources or more takes one more round trip, or 2 s while such a node does not answer.
-A large heap with 800 to 1,150 B per meter ran, and now cannot gain meters or replicas. A takeover needs about three times the former heap.
+A large heap with 800 to 1,150 B per meter ran, and now cannot gain meters. A takeover needs about three times the former heap.
 
 **Test.** `HeapCheckTest`, which also compares the estimate with the tables, and `BackupTest.aRestoreOrTakeoverIsRefusedBeforeItsCommitIfTheTablesNearlyFillTheHeap`.

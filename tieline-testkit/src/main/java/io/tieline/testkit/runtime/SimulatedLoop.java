@@ -48,6 +48,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private long clockOriginNs;
+  private long maxHeapBytes;
   private long trueOriginNs;
   private double clockRate = 1;
   private long wallClockOffsetMs;
@@ -339,9 +340,14 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
     return heapBudget;
   }
 
+  /** Overrides {@link SimulatedWorld#setMaxHeapBytes} for this process, unless it is 0. */
+  public void setMaxHeapBytes(long byteCount) {
+    maxHeapBytes = byteCount;
+  }
+
   @Override
   public long getMaxHeapBytes() {
-    return world.maxHeapBytes;
+    return maxHeapBytes > 0 ? maxHeapBytes : world.maxHeapBytes;
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -71,7 +72,7 @@ final class HeapCheckTest {
   }
 
   @Test
-  void aDeadNodeIsReplacedOnlyOnceTheSpareHasTheHeap() {
+  void aDeadNodeIsReplacedOnlyOnceTheSpareHasTheHeapOfTheOthers() {
     cluster.addNodes("a", 3);
     initializeCluster(2_000);
     ClusterMap map = cluster.getNewestMap("a");
@@ -80,13 +81,21 @@ final class HeapCheckTest {
         () ->
             cluster.getNewestMap("a").getSites().getFirst().partitions().stream()
                 .noneMatch(partition -> partition.replicas().contains(deadName));
-    world.setMaxHeapBytes(1 << 20);
+    List<String> replicas = map.getSites().getFirst().partitions().getFirst().replicas();
+    SimulatedNode spare =
+        cluster.listNodes().stream()
+            .filter(node -> !replicas.contains(node.getName()))
+            .findFirst()
+            .orElseThrow();
+    // Every heap is below the estimate, as it can be after an upgrade.
+    world.setMaxHeapBytes(3 << 19);
+    spare.getLoop().setMaxHeapBytes(1 << 20);
 
     cluster.getNode(deadName).kill();
     world.runFor((map.getSettings().replaceAfterMs() + 10_000) * 1_000_000);
 
     assertThat(isReplaced.getAsBoolean()).isFalse();
-    world.setMaxHeapBytes(HEAP_BYTES);
+    spare.getLoop().setMaxHeapBytes(0);
     cluster.waitUntil("the node is replaced", 10_000_000_000L, isReplaced);
   }
 

@@ -83,11 +83,24 @@ final class CapacityGuard implements ReplicaMoveGuard {
     return fitsHeap(moved, target) || refuseMove(moved, target, "exceed its heap; raise -Xmx");
   }
 
+  /** A heap that is too small by the estimate suffices if a replica runs with no more room. */
   private boolean fitsHeap(PartitionInfo moved, String target) {
     NodeStatus status = observer.findStatus(target);
-    if (status == null) {
-      return false;
-    }
+    double maxUsage =
+        moved.replicas().stream()
+            .filter(name -> !name.equals(target))
+            .map(observer::findStatus)
+            .filter(Objects::nonNull)
+            .mapToDouble(replica -> estimateHeapUsage(replica, moved, 0))
+            .reduce(1, Math::max);
+    return status != null
+        && estimateHeapUsage(status, moved, observer.getSourceCount(moved.id())) <= maxUsage;
+  }
+
+  /**
+   * Returns the heap that a node needs with {@code addedCount} more sources, divided by its own.
+   */
+  private double estimateHeapUsage(NodeStatus status, PartitionInfo moved, long addedCount) {
     long otherSiteCount =
         status.replicas().stream()
             .filter(replica ->
@@ -96,12 +109,12 @@ final class CapacityGuard implements ReplicaMoveGuard {
             .mapToLong(ReplicaStatus::sourceCount)
             .sum();
     long sourceCount =
-        otherSiteCount
-            + sourceCountsByNode.getOrDefault(target, 0L)
-            + observer.getSourceCount(moved.id());
-    return HeapCheck.computeRequiredBytes(
-            new HeapCheck.ActorCounts(sourceCount, 0), Objects.requireNonNull(map).getSettings())
-        <= status.maxHeapBytes();
+        otherSiteCount + sourceCountsByNode.getOrDefault(status.node().name(), 0L) + addedCount;
+    return (double)
+            HeapCheck.computeRequiredBytes(
+                new HeapCheck.ActorCounts(sourceCount, 0),
+                Objects.requireNonNull(map).getSettings())
+        / status.maxHeapBytes();
   }
 
   /** Returns false, and logs {@code problem} at a limited rate. */
