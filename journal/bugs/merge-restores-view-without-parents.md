@@ -11,6 +11,9 @@ their links. The region was fresh at 0 W instead of 1,001 W, and `topology expor
 It prefers a parent that exists, and otherwise adds the removed one again, with its own ancestors. The merge now reads both changes' edits of all partitions, because the partition that removed a link
 need not have lost anything. The application places the added views, and omits those that its graph does not need, such as a `region_local` view without meters.
 
+If the lost change has been evicted from the archives, the link from a removed substation to its region is unknown. The grid then takes the region from the `region_local` link of the
+transformer; `GraphRebuildTest`.
+
 **Rejected.** Listing a transformer's links in every edit that adds a meter would grow the most common edit, and names no ancestor in another partition. Keeping the region stale needs the same knowledge of which region it is.
 
 **Limit.** A view that returns has no rules, as its removal required.

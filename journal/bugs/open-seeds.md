@@ -13,9 +13,9 @@
 | `ground-truth` 631952 | `COMMAND_ON_HELD_VALUE` | A scan was compared with a row of another version | [Fixed](../proven-values.md) |
 | `ground-truth` 620693 | `UNFLAGGED_FEED_LOSS` | The oracle dated a change of feed from a delayed reading | Oracle corrected; no test of its own |
 | `site-loss` 602617 | A meter's newest reading is shown, and it counts as silent | Its timestamps count readings, and one overtakes a backlog of 11 s. That step looks like a delay | Ambiguous: now held for 30 s, and not dark; `AmbiguousReadingTest` |
-| `ground-truth` 602698 | A view behind a healthy feed is degraded | A rebuild of the partition makes every feed confirm again, and the owner changes 0.1 s later | Open, and [documented](../../docs/feeds.md#how-it-works). Exempting the feeds below unchanged views would let a reader keep a feed time that a new remote input does not satisfy |
-| `rolled-back-commands` 505929 | The same | A reconciliation starts after a heal, and a reading waits meanwhile | Open after `confirm-site`; otherwise fenced |
-| `site-loss` 500895 | Readings miss their deadline after a takeover | The seed reduces batches to two events and a few pending ones, so the backlog drains too slowly | Open |
+| `ground-truth` 602698 | A view behind a healthy feed is degraded | A rebuild of the partition makes every feed confirm again, and the owner changes 0.1 s later | Open, and [documented](../../docs/feeds.md#how-it-works). Exempting the feeds below unchanged views would let a reader keep a feed time that a new remote input does not satisfy. Edits are in place now, but one that relinks a feed's sources has the same effect; expected failure in `UninvolvedViewTest` |
+| `rolled-back-commands` 505929 | The same | A reconciliation starts after a heal, and a reading waits meanwhile | Open after `confirm-site`; otherwise fenced. The pause lasts several round trips between sites; expected failure in `UninvolvedViewTest` |
+| `site-loss` 500895 | Readings miss their deadline after a takeover | The seed reduces batches to two events and a few pending ones, so the backlog drains too slowly | Open, no test: it needs limits that only the simulator sets |
 
 ## With exact identity
 
@@ -84,9 +84,9 @@ Five shared cores run about 1.3 seeds of all six workloads per second, so 20,000
 | Workload and seeds | How it shows | Cause | State |
 |---|---|---|---|
 | `site-loss` 18000210 | A segment is on no node after `take-over-site --backup`, and a resend waits for the 20 s loss timeout | `HistoryUploader` sends a segment only to the owner, and the command returns before a follower has it. The owner's disk was emptied 0.75 s later. `cluster restore` has the same uploader | Fixed: the command also uploads what a reachable follower still lacks; `SimulationTest` |
-| `rolled-back-commands` 18001242 | A meter is stale with `owner_unreachable` for over 10 s | Not traced. A move preceded the rollback of a whole site, and two one-way cuts between the sites followed | Open |
-| `site-loss` 17000703 | The same wait after a takeover | One standby holder was down, and the other's copy of a segment was deleted after the site's destruction | Open in the oracle, whose 10 s do not exempt the [documented 20 s](../../docs/history.md) |
-| `rolled-back-commands` 18000112 | A view is degraded for a few milliseconds | After an edit, the owner has no proof while it defers publishing under a backlog, and the rebuild lets no feed retain its time | Open, no test |
+| `rolled-back-commands` 18001242 | A meter is stale with `owner_unreachable` for over 10 s | The rollback lost a move, and a cut began 1 s after the site's restart | [Oracle corrected](#traced-after-030) |
+| `site-loss` 17000703 | The same wait after a takeover | One standby holder was down, and the other's copy of a segment was deleted after the site's destruction | The oracle's 10 s did not exempt the [documented 20 s](../../docs/history.md). The workload now [audits the takeover](takeover-time-ignores-damaged-segment.md) and waits for them; not replayed with that change |
+| `rolled-back-commands` 18000112 | A view is degraded for a few milliseconds | After an edit, the owner has no proof while it defers publishing under a backlog, and the rebuild lets no feed retain its time | Ordinary edits [no longer rebuild](../relinking-in-place.md). Open for a reconciliation, which does; no test |
 | `closed-loop` 18000660 | A rule stays inhibited | By the log, an inhibit that had reported its site unreachable committed just after the workload's `releaseAll` had seen none | Fixed by [the deadline](abandoned-action-runs-later.md) |
 | `ground-truth` 16000030 | `FROZEN_HOLD`: a shed on frozen spikes | A meter with a report interval turned unproven without a new reading. The hold took its weight for that of another meter's earlier unproven spike, and subtracted only one of them | Fixed by f1b5bea3; `ProvenValueTest` |
 | `ground-truth` 16000170 | `HIDDEN_READING` | After a wrap, counter and clock were reset onto an old stored key. Only a slightly lower sequence searched all segments; a far higher one now does too | Fixed; `RebootTest` |
@@ -108,3 +108,15 @@ On 92b0d38b, 284 seeds from 1001 ran all eleven workloads, and two runs failed. 
 |---|---|---|---|
 | `site-loss` 1269 | `READING_NOT_STORED`: 21 readings of a meter are missing after a takeover, although they precede the printed time | The first holder got their segment at 11.3 s. The second crashed at 11.8 s without it, the site was destroyed at 12.5 s, and a bit of the only copy flipped at 14.2 s. The owner logs the lost segment, but the takeover's time does not allow for it | [Fixed](takeover-time-ignores-damaged-segment.md) |
 | `rolled-back-commands` 1068 | `UNFLAGGED_FEED_LOSS` on a degraded view, just after a retired feed has returned | The feed was retired at 11.2 and 15.5 s, and its site rolled back to 12.5 s. The oracle keeps only the last retirement and discards it with the rollback, so it misses that the meters joined anew. | The oracle now keeps every retirement, and the seed passes on that commit with it |
+
+## Traced after 0.3.0
+
+Each was replayed on its own commit, with the owners' verification or the meter's feed logged every 200 ms.
+
+| Commit, workload and seed | How it shows | Cause | State |
+|---|---|---|---|
+| 81743ed9, `rolled-back-commands` 31000621; a411506b, 18001242 | A meter is stale for 11 s after a rollback | The rollback lost a move, so the partition was [unverified](../../docs/reconciliation.md#verification) and needed every site. In the first seed another site had isolated nodes throughout, and a quorum for only 3 s at a time. In the second, a cut began after 1 s. The oracle counted its 10 s from the rollback alone | While a partition is unverified, the oracle counts from the last fault of any site or link. Both seeds pass on their commits with that. `RolledBackChangeTest` checks the wait |
+| 81743ed9, `site-loss` 31005950 | A former node refuses its directory as another node's | Its `cluster-map` was corrupt, and the operator copied another node's for the salvage, as the error advised. That file names its node, so the refusal is right | The advice now includes deleting the copy, which the workload does. The seed passes on that commit with it |
+| 81743ed9, `rolled-back-commands` 31005141 | A meter of site a is unreachable during a cut between sites | Gateways in two sites shared a feed name. The local one restarted, and the meter was in probation, so its readings joined no instance. The remote instance adopted it, because only that one had confirmed for 6 s, and the cut then made it lost | Open: an owner does not know an instance's site. The meter is flagged, and the next current reading ends that. Expected failure in `FeedInstanceTest` |
+
+Waiting for a restarted instance before an adoption was rejected for the last one. It lengthens the time in which an outage is hidden, and a remote instance would still adopt from a gateway that does not return.

@@ -73,7 +73,7 @@ public final class DirectorySalvage {
   private static void checkCluster(@Nullable ClusterMap storedMap, ClusterMap map) {
     if (storedMap == null) {
       throw new IllegalArgumentException(
-          "the directory has no intact file cluster-map; give a node's data_directory, or copy that file into it from another node of the same cluster");
+          "the directory has no intact file cluster-map; give a node's data_directory, or copy that file into it from another node of the same cluster, and delete the copy after the salvage");
     }
     long storedId = storedMap.getSettings().clusterId();
     if (storedId != map.getSettings().clusterId()

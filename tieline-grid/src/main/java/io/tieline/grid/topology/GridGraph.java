@@ -107,7 +107,8 @@ public final class GridGraph {
 
   /**
    * Builds {@code graph} again. A substation in two regions gets that of its first transformer, and
-   * a transformer without a substation or region is omitted.
+   * one in none gets that of a {@code region_local} view. A transformer without a substation or
+   * region is omitted.
    */
   public static Graph rebuild(Graph graph, List<String> sites, Map<String, String> settings) {
     List<Transformer> transformers = extractTopology(graph).transformers();
@@ -115,6 +116,7 @@ public final class GridGraph {
     transformers.stream()
         .filter(member -> !member.substationId().isEmpty() && !member.regionId().isEmpty())
         .forEach(member -> regionIds.putIfAbsent(member.substationId(), member.regionId()));
+    addLocalRegionIds(graph, transformers, regionIds);
     List<Transformer> linked = new ArrayList<>();
     for (Transformer member : transformers) {
       String regionId = regionIds.get(member.substationId());
@@ -132,6 +134,28 @@ public final class GridGraph {
       }
     }
     return build(new Topology(linked), sites, settings);
+  }
+
+  /** Gives a substation the region of a {@code region_local} view that links it or a member. */
+  private static void addLocalRegionIds(
+      Graph graph, List<Transformer> transformers, Map<String, String> regionIdsBySubstation) {
+    Map<ActorAddress, String> regionIdsByInput = new HashMap<>();
+    for (ViewDefinition view : graph.views()) {
+      if (view.address().type().equals(REGION_LOCAL)) {
+        String id = view.address().id();
+        String regionId = id.substring(0, id.lastIndexOf(SITE_SEPARATOR));
+        view.inputs().forEach(input -> regionIdsByInput.put(input, regionId));
+      }
+    }
+    for (Transformer member : transformers) {
+      if (!member.substationId().isEmpty()) {
+        regionIdsBySubstation.computeIfAbsent(
+            member.substationId(),
+            id ->
+                regionIdsByInput.getOrDefault(
+                    createAddress(member), regionIdsByInput.get(new ActorAddress(SUBSTATION, id))));
+      }
+    }
   }
 
   public static ActorAddress createLocalRegionAddress(String regionId, String site) {

@@ -12,6 +12,7 @@ import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.issue.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +99,22 @@ class FeedInstanceTest {
     successor.close();
     fixture.runForMs(2_000);
     assertStatus(0, STALE);
+  }
+
+  @Test
+  void anAdoptedMeterDoesNotDependOnAnInstanceInAnotherSite() {
+    fixture.startFeed(FEED, 12, 13);
+    fixture.postReading(FEED, 0, false, null);
+    fixture.runForMs(2_000);
+    fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(5_000);
+    assertAdopted(0);
+
+    fixture.cluster.getNetwork().isolate("b");
+    fixture.runForMs(2_500);
+
+    assertStatus(1, FRESH);
+    KnownIssue.expectFailure("but was: STALE", () -> assertStatus(0, DEGRADED));
   }
 
   @Test

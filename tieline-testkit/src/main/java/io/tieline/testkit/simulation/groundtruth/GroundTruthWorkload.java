@@ -7,6 +7,7 @@ import io.tieline.api.ReportIntervals;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.partition.feed.FeedTable;
 import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.rule.book.Rule;
 import io.tieline.grid.actors.GridTypes;
@@ -400,9 +401,22 @@ public final class GroundTruthWorkload {
     }
   }
 
+  private void detectUnverifiedSites() {
+    for (int partitionId : partitionIds) {
+      for (SimulatedNode node : cluster.listNodes()) {
+        PartitionState state =
+            node.isRunning() ? node.getNode().getPartitionHost().findOwnedState(partitionId) : null;
+        if (state != null && state.getChange().getVerification().blocksServing()) {
+          disruptions.recordUnverifiedSite(node.getSite());
+        }
+      }
+    }
+  }
+
   private void checkReads() {
     long nowNs = world.getTimeNs();
     detectOwnerChange();
+    detectUnverifiedSites();
     for (Link link : links) {
       ViewSnapshot snapshot = link.subscription().getSnapshot();
       SimulatedLoop loop = link.reader().getLoop();

@@ -62,6 +62,14 @@ public final class Disruptions {
     exemptCrossSiteLinks(untilNs);
   }
 
+  /**
+   * Call this while a partition of {@code site} is unverified. It needs every other site, so its 10
+   * s of recovery start with the end of the last fault between or in any of them.
+   */
+  public void recordUnverifiedSite(String site) {
+    exemptSite(site, Math.max(crossSiteExemptionNs, pairCutEndNs + RECOVERY_NS));
+  }
+
   /** A reader can take a step of its wall clock for a sleep. */
   public void recordClockStep(long stepMs) {
     clockStepSumNs += Math.abs(stepMs) * 1_000_000;

@@ -51,10 +51,14 @@ public final class SalvageChecker {
       if (node.getDisk().getFiles().getFileLength(MAP_FILE_NAME) < 0) {
         continue;
       }
-      if (NodeDirectory.readStoredMap(node.getDisk().getFiles()) == null) {
+      boolean hasCorruptMap = NodeDirectory.readStoredMap(node.getDisk().getFiles()) == null;
+      if (hasCorruptMap) {
         copyMapFile(operatorSite, node);
       }
       SalvageReport report = salvage.salvageDirectory(node.getDisk(), SalvageOptions.DEFAULT);
+      if (hasCorruptMap) {
+        node.getDisk().getFiles().deleteFile(MAP_FILE_NAME);
+      }
       cluster.getWorld().writeLog("fault", "salvaged " + node + ": " + report);
       if (!report.rejectedCounts().isEmpty()) {
         throw new Violation("SALVAGE_REJECTED", "the directory of " + node + " gave " + report);
