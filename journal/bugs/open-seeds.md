@@ -111,7 +111,7 @@ On 92b0d38b, 284 seeds from 1001 ran all eleven workloads, and two runs failed. 
 
 ## Traced after 0.3.0
 
-Each was replayed on its own commit, with the owners' verification or the meter's feed logged every 200 ms.
+Each was replayed on its own commit, those of `rolled-back-commands` with the owners' verification or the meter's feed logged every 200 ms.
 
 | Commit, workload and seed | How it shows | Cause | State |
 |---|---|---|---|
