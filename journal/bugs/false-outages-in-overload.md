@@ -30,6 +30,7 @@ A storm of 120,000 meters on five shared cores finished no change, and so showed
 
 **The storm again.** On 511e2ddc, three runs with a lag p99 of 2.1, 1.3 and 0.6 s each recorded exactly the 300,091 outages. In the third, one transformer had 120 of its 149 dark meters in `outages` after 12 s.
 The paused timeout was the log's, which restarts after each loss of a feed. The list now has its own; `MovedOutageTest.aMoveAfterAShortLossOfTheFeedDoesNotDelayTheOutageList`.
+Three runs of 915ee6d6 were then correct, with a lag p99 of 0.6 to 0.7 s. None of the six was as overloaded as the two that found the bug, and the one missing outage was not traced.
 
 **Cost.** A silent outage is logged later by the length of its meter's freeze, with the same start, so a meter that falls silent in an interrupted move is listed only after it. Commits that take over 3 s count as unknown time. A moved meter takes about 100 bytes until its timeout has passed.
 
