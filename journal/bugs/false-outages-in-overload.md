@@ -32,6 +32,9 @@ A storm of 120,000 meters on five shared cores finished no change, and so showed
 The paused timeout was the log's, which restarts after each loss of a feed. The list now has its own; `MovedOutageTest.aMoveAfterAShortLossOfTheFeedDoesNotDelayTheOutageList`.
 Three runs of 915ee6d6 were then correct, with a lag p99 of 0.6 to 0.7 s. None of the six was as overloaded as the two that found the bug, and the one missing outage was not traced.
 
+**A regression.** A model that tested the fix found that a moved meter kept the rest of its former timeout after its report interval was lowered, so its outage was unseen for up to 45 minutes.
+The rest is now capped by the present timeout; `MovedOutageTest.aMovedMeterTakesItsLoweredTimeout`.
+
 **Cost.** A silent outage is logged later by the length of its meter's freeze, with the same start, so a meter that falls silent in an interrupted move is listed only after it. Commits that take over 3 s count as unknown time. A moved meter takes about 100 bytes until its timeout has passed.
 
 **Tests.** `MovedOutageTest.aLongFreezeIsUnknownTimeAfterAFailoverOfTheDestination` and `aLongFreezeStartsNoOutageOfAMeterWithoutAFeed`; `CapturedTransitionTest.aStallOfAllDisksIsAGapAndNoOutage`. Without the fix, 8 of the first 53 seeds of the new workload `overload` fail with `FALSE_OUTAGE`.

@@ -79,21 +79,21 @@ public final class SourceFreezes {
 
   /**
    * Returns the owner time at which the timeout ends that the source's last freeze has paused; 0
-   * without one.
+   * without one. {@code timeoutMs} is the source's present timeout, which may have been lowered.
    */
-  public long getTimeoutEndMs(int handle) {
+  public long getTimeoutEndMs(int handle, long timeoutMs) {
     Freeze freeze = freezes.get(handle);
     return freeze == null || freeze.remainingMs() == 0
         ? 0
-        : freeze.computeEndMs(freeze.remainingMs());
+        : freeze.computeEndMs(Math.min(freeze.remainingMs(), timeoutMs));
   }
 
   /** Like {@link #getTimeoutEndMs}, for the event log. It is never earlier. */
-  public long getDecisionMs(int handle) {
+  public long getDecisionMs(int handle, long timeoutMs) {
     Freeze freeze = freezes.get(handle);
     return freeze == null || freeze.undecidedMs() == 0
         ? 0
-        : freeze.computeEndMs(freeze.undecidedMs());
+        : freeze.computeEndMs(Math.min(freeze.undecidedMs(), timeoutMs));
   }
 
   /** Returns 0 unless the source is frozen, or was released recently. */

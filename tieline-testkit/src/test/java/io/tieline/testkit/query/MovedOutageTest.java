@@ -254,6 +254,24 @@ class MovedOutageTest {
   }
 
   @Test
+  void aMovedMeterTakesItsLoweredTimeout() {
+    OutageFixture fixture =
+        new OutageFixture(
+            List.of("a"),
+            SimulatedCluster.SMALL_PARTITIONS,
+            grid -> grid.setReportIntervalS("M20", 900));
+    fixture.grid.placeMeter("M20", "T3");
+    fixture.grid.setReportIntervalS("M20", 2);
+    fixture.grid.applyTopology();
+    fixture.grid.runForMs(1_000);
+    fixture.valuesByMeter.remove("M20");
+    fixture.grid.runForMs(7_000);
+
+    assertThat(fixture.readField("T3", "dark_meter_count")).isOne();
+    assertThat(fixture.listOutageEvents("meter/M20")).hasSize(1);
+  }
+
+  @Test
   void aMoveDoesNotRestartTheSilenceTimeout() {
     OutageFixture fixture = createFixture(true);
     long startMs = fixture.grid.getNowMs();

@@ -45,7 +45,8 @@ public record SourceObservations(ActorGraph graph) {
   /** Returns for how long {@link #isSilenceUndecided} holds for a reachable source. */
   long getUndecidedMs(int handle) {
     long endMs = getObservedSinceMs(handle) + graph.getSilenceTimeoutMs(handle);
-    long decisionMs = graph.getRecording().getFreezes().getDecisionMs(handle);
+    long decisionMs =
+        graph.getRecording().getFreezes().getDecisionMs(handle, graph.getSilenceTimeoutMs(handle));
     return Math.max(endMs - graph.getWallClockMs(), decisionMs - graph.getTimeMs());
   }
 

@@ -189,7 +189,10 @@ final class SourceStatuses {
   private long getReportDeadlineMs(int handle) {
     return Math.max(
         sources.getReportMs(handle) + graph.getSilenceTimeoutMs(handle),
-        graph.getRecording().getFreezes().getTimeoutEndMs(handle));
+        graph
+            .getRecording()
+            .getFreezes()
+            .getTimeoutEndMs(handle, graph.getSilenceTimeoutMs(handle)));
   }
 
   /** Call this when a source is frozen. A known zero has announced its silence, which continues. */
