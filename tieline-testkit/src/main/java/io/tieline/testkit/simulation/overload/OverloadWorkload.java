@@ -57,7 +57,9 @@ public final class OverloadWorkload {
   private final List<SimulatedClient> gatewayHosts = new ArrayList<>();
   private final SimulatedClient reader;
   private int faultCount;
-  private long readingCount;
+
+  /** The fresh copies whose reading count has been compared with their feed age. */
+  private long checkedCopyCount;
 
   public OverloadWorkload(SimulatedCluster cluster, Consumer<Graph> initializer) {
     this.cluster = cluster;
@@ -139,7 +141,6 @@ public final class OverloadWorkload {
   }
 
   private void reportPeriodically(SteadyMeter meter, Consumer<Reading> gateway) {
-    readingCount++;
     gateway.accept(meter.createReading(world.getTimeNs()));
     world.schedule(SteadyMeter.INTERVAL_NS, () -> reportPeriodically(meter, gateway));
   }
@@ -155,6 +156,7 @@ public final class OverloadWorkload {
     if (freshness.status() != ViewStatus.FRESH || freshness.feedAgeMs() == Freshness.UNKNOWN) {
       return;
     }
+    checkedCopyCount++;
     long expectedCount =
         meter.countCurrentReadings(
             world.getTimeNs() - freshness.feedAgeMs() * NS_PER_MS - TOLERANCE_NS);
@@ -297,6 +299,6 @@ public final class OverloadWorkload {
   }
 
   public long getOperationCount() {
-    return readingCount;
+    return checkedCopyCount;
   }
 }
