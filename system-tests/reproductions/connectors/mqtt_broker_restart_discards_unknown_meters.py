@@ -26,7 +26,7 @@ def main():
 
         def is_reading():
             publisher.publish_json("meters/a", create_reading("A", 1000))
-            return get_field(url, "meter/A", "reading_count") > 0
+            return bool(get_field(url, "meter/A", "reading_count"))
 
         broker, publisher = start_broker(), MqttPublisher(port)
         stack.enter_context(start_process(
