@@ -407,7 +407,7 @@ public final class GroundTruthWorkload {
         PartitionState state =
             node.isRunning() ? node.getNode().getPartitionHost().findOwnedState(partitionId) : null;
         if (state != null && state.getChange().getVerification().blocksServing()) {
-          disruptions.recordUnverifiedSite(node.getSite());
+          disruptions.recordUnverifiedSite(node.getSite(), world.getTimeNs());
         }
       }
     }

@@ -64,10 +64,12 @@ public final class Disruptions {
 
   /**
    * Call this while a partition of {@code site} is unverified. It needs every other site, so its 10
-   * s of recovery start with the end of the last fault between or in any of them.
+   * s of recovery start with the end of the last fault between or in any of them, or with its
+   * verification if that is earlier.
    */
-  public void recordUnverifiedSite(String site) {
-    exemptSite(site, Math.max(crossSiteExemptionNs, pairCutEndNs + RECOVERY_NS));
+  public void recordUnverifiedSite(String site, long nowNs) {
+    long untilNs = Math.max(crossSiteExemptionNs, pairCutEndNs + RECOVERY_NS);
+    exemptSite(site, Math.min(untilNs, nowNs + RECOVERY_NS));
   }
 
   /** A reader can take a step of its wall clock for a sleep. */
