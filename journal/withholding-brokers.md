@@ -28,5 +28,8 @@ A cycle with HiveMQ took 300 to 440 ms on busy cores. That gives the computed li
 **A wrong guess.** The healthy site was still stale for the first 2 s of an outage, which looked like a slow first deferral. A trace showed none. The source took its own first batch for one of an earlier
 process, which holds the feed back until 6 s after the start. With mosquitto that batch came too late to matter.
 
+**An incomplete first version** judged a batch once, at its publication. A tester, a model, showed that a first deferral of over 64 KiB then stalled for good: its batches are published together,
+before the depth is known. PUBACKs are now remembered, and judged again at each arrival.
+
 **Left.** Deferred batches are never merged or rotated. Doing so would end the pause after a restart or 750 batches, and let one site's readings pass another's.
 It needs a proof of arrival time per event, since a batch has only one.

@@ -24,9 +24,10 @@ final class DeferredBatches {
 
   /**
    * {@code precedingCount} is the number of batches that had arrived, if any of them was
-   * unacknowledged, and otherwise 0.
+   * unacknowledged, and otherwise 0. {@code depthGrowth} is the depth with this batch, minus
+   * all inherited batches.
    */
-  private record Publication(int byteCount, long precedingCount, boolean fitsQueue) {}
+  private record Publication(int byteCount, long precedingCount, long depthGrowth, boolean fitsReserve) {}
 
   /** A race in a withholding broker can deliver a single batch early. */
   private static final int MIN_PIPELINING_SCORE = 3;
@@ -39,6 +40,9 @@ final class DeferredBatches {
   /** By batch id, in order: the publications that have not arrived. */
   private final SequencedMap<Long, Publication> publications = new LinkedHashMap<>();
 
+  /** The unconfirmed batches that have a PUBACK. */
+  private final Set<Long> acceptedIds = new HashSet<>();
+
   /** The publications that a PUBACK has confirmed. */
   private final Set<Long> withheldIds = new HashSet<>();
 
@@ -48,6 +52,7 @@ final class DeferredBatches {
   private long withheldBytes;
   private long publishedCount;
   private long receivedCount;
+  private long inheritedCount;
   private int droppedCount;
   private long acknowledgedCount;
 
@@ -80,25 +85,41 @@ final class DeferredBatches {
   synchronized void expectBatch(byte[] payload) {
     long batchId = DeferredBatchCodec.readBatchId(payload);
     publishedCount++;
-    boolean fitsQueue =
-        getDepth() < maxDepth
-            && (depthKnown || publishedCount - acknowledgedCount <= maxUnknownDepthGrowth);
-    unconfirmedIds.add(batchId);
     long precedingCount = receivedCount > acknowledgedCount ? receivedCount : 0;
-    publications.put(batchId, new Publication(payload.length, precedingCount, fitsQueue));
+    unconfirmedIds.add(batchId);
+    publications.put(
+        batchId,
+        new Publication(
+            payload.length,
+            precedingCount,
+            getDepth() + 1 - inheritedCount,
+            publishedCount - acknowledgedCount <= maxUnknownDepthGrowth));
     notifyAll();
   }
 
   /** Records a PUBACK that reports success. */
   synchronized void recordAcceptance(long batchId) {
-    Publication publication = publications.get(batchId);
-    if (publication != null
-        && publication.fitsQueue()
-        && receivedCount > acknowledgedCount
-        && pipeliningScore < MIN_PIPELINING_SCORE
-        && unconfirmedIds.remove(batchId)) {
-      withheldIds.add(batchId);
-      withheldBytes += publication.byteCount();
+    if (unconfirmedIds.contains(batchId)) {
+      acceptedIds.add(batchId);
+      confirmWithheldBatches();
+    }
+  }
+
+  /** A PUBACK can precede the arrival that reveals the depth, or that makes the broker withhold. */
+  private void confirmWithheldBatches() {
+    acceptedIds.retainAll(unconfirmedIds);
+    if (receivedCount == acknowledgedCount || pipeliningScore >= MIN_PIPELINING_SCORE) {
+      return;
+    }
+    for (long batchId : acceptedIds) {
+      Publication publication = publications.get(batchId);
+      if (publication != null
+          && (depthKnown || publication.fitsReserve())
+          && inheritedCount + publication.depthGrowth() <= maxDepth) {
+        unconfirmedIds.remove(batchId);
+        withheldIds.add(batchId);
+        withheldBytes += publication.byteCount();
+      }
     }
   }
 
@@ -158,6 +179,7 @@ final class DeferredBatches {
     }
     receivedCount++;
     unconfirmedIds.remove(batchId);
+    confirmWithheldBatches();
     skipping |= usedBytes >= maxBytes;
     if (!skipping) {
       usedBytes += payload.length;
@@ -175,6 +197,7 @@ final class DeferredBatches {
   private void removePublications(long arrivedId) {
     Publication arrived = publications.get(arrivedId);
     if (arrived == null) {
+      inheritedCount++;
       return;
     }
     depthKnown = true;

@@ -37,6 +37,31 @@ final class DeferredBatchesTest {
   }
 
   @Test
+  void theFirstArrivalConfirmsTheAcceptedBatchesThatWerePublishedWithIt() {
+    for (long batchId = 1; batchId <= 4; batchId++) {
+      batches.expectBatch(createPayload(batchId));
+    }
+    batches.recordAcceptance(1);
+    batches.recordAcceptance(2);
+    deliverBatch(1);
+    batches.recordAcceptance(3);
+    assertThat(batches.removeUnconfirmedIds()).containsExactly(4L);
+  }
+
+  @Test
+  void inheritedBatchesThatArriveLateCountTowardTheDepthAtAPublication() {
+    for (long batchId = 1; batchId <= 3; batchId++) {
+      batches.expectBatch(createPayload(batchId));
+      batches.recordAcceptance(batchId);
+    }
+    for (int count = 0; count < MAX_DEPTH - 2; count++) {
+      deliverBatch(100 + count);
+    }
+    deliverBatch(1);
+    assertThat(batches.removeUnconfirmedIds()).containsExactly(3L);
+  }
+
+  @Test
   void aPubAckConfirmsNothingBehindTheBatchesOfAnEarlierConnection() {
     deliverBatch(100);
     assertThat(publishBatch(1)).isFalse();
