@@ -24,10 +24,11 @@ final class DeferredBatches {
 
   /**
    * {@code precedingCount} is the number of batches that had arrived, if any of them was
-   * unacknowledged, and otherwise 0. {@code depthGrowth} is the depth with this batch, minus
-   * all inherited batches.
+   * unacknowledged, and otherwise 0. {@code depthGrowth} is the depth with this batch, minus all
+   * inherited batches.
    */
-  private record Publication(int byteCount, long precedingCount, long depthGrowth, boolean fitsReserve) {}
+  private record Publication(
+      int byteCount, long precedingCount, long depthGrowth, boolean fitsReserve) {}
 
   /** A race in a withholding broker can deliver a single batch early. */
   private static final int MIN_PIPELINING_SCORE = 3;
