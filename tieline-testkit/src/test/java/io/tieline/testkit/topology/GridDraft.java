@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,6 +33,9 @@ final class GridDraft {
   final int[] regions = {0, 0, 0, 1, 1};
   final String[] sites = new String[MAX_TRANSFORMER_COUNT];
   final long[] ratingsVa = new long[MAX_TRANSFORMER_COUNT];
+
+  /** By meter id. */
+  final Map<String, Integer> reportIntervalsS = new HashMap<>();
 
   /** With {@code region_global} views, each change of a region's meters edits every site. */
   boolean hasGlobalRegions = true;
@@ -122,7 +126,11 @@ final class GridDraft {
                 "R" + regions[substations[number]],
                 sites[number],
                 ratingsVa[number],
-                meterIds));
+                meterIds,
+                false,
+                meterIds.stream()
+                    .filter(reportIntervalsS::containsKey)
+                    .collect(Collectors.toMap(id -> id, reportIntervalsS::get))));
       }
     }
     return new Graph(

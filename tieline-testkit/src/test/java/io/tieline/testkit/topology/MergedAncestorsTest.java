@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.topology.planning.ClusterTopology;
 import io.tieline.engine.topology.planning.TopologyPlanner;
+import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.RegionInputs;
 import io.tieline.protocol.admin.AdminException;
 import java.util.Arrays;
@@ -25,9 +26,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 final class MergedAncestorsTest {
   @Test
-  void aRestoredTransformerGetsItsRemovedSubstationAndItsRegion() {
+  void restoredMetersGetTheirAncestorsAndReportIntervals() {
     Scenario scenario = new Scenario(1, new GridDraft());
     scenario.draft.transformers[24] = 0;
+    scenario.draft.transformers[25] = 2;
+    scenario.draft.reportIntervalsS.putAll(Map.of("M24", 60, "M25", 900));
     scenario.loseChange(null);
     scenario.draft.removeTransformer(0);
     scenario.draft.removeTransformer(1);
@@ -35,6 +38,11 @@ final class MergedAncestorsTest {
     scenario.mergeChange();
 
     assertThat(scenario.fixture.checkMergedTopology()).contains("M24");
+    ClusterTopology merged =
+        scenario.fixture.cluster.waitForResult(scenario.fixture.createEditor("c").readTopology());
+    assertThat(GridGraph.extractTopology(merged.toGraph()).transformers())
+        .flatMap(transformer -> transformer.reportIntervalsS().entrySet())
+        .containsExactlyInAnyOrder(Map.entry("M24", 60), Map.entry("M25", 900));
   }
 
   /** The lost change removes S1, which site b owns, and T2 of site a either with it or from it. */
