@@ -16,6 +16,9 @@ transformer; `GraphRebuildTest`.
 
 **Rejected.** Listing a transformer's links in every edit that adds a meter would grow the most common edit, and names no ancestor in another partition. Keeping the region stale needs the same knowledge of which region it is.
 
+**A second loss.** The tester also read that a meter which the merge adds to an existing transformer lost its report interval, and so would be an outage between its readings. It now gets the interval of its
+lost edit, and a meter that leaves an obsolete copy of its transformer gets that copy's. Only the first has a test.
+
 **Limit.** A view that returns has no rules, as its removal required.
 
 **Tests.** `MergedAncestorsTest`: its three fixed cases fail without the fix. It also merges random pairs of changes, with both values of `region_inputs`, and 200 seeds pass.

@@ -35,6 +35,9 @@ public final class DuplicateActors {
   /** The view of each source that only an obsolete copy of that view has. Such a source moves. */
   final Map<ActorAddress, ActorAddress> viewsByMovingSource = new LinkedHashMap<>();
 
+  /** The report intervals of the keys of {@link #viewsByMovingSource}. */
+  final Map<ActorAddress, Integer> movingIntervalsS = new HashMap<>();
+
   private final Map<ActorAddress, Location> locations = new HashMap<>();
 
   /**
@@ -55,12 +58,13 @@ public final class DuplicateActors {
     forEachOwnedView(
         current,
         (id, view) -> {
-          for (ActorAddress source : view.listSources()) {
-            if (!hasOwner(source)) {
-              addCopy(source, id, view, false);
-              viewsByMovingSource.put(source, view.address());
-            }
+          List<ActorAddress> sources =
+              view.listSources().stream().filter(source -> !hasOwner(source)).toList();
+          for (ActorAddress source : sources) {
+            addCopy(source, id, view, false);
+            viewsByMovingSource.put(source, view.address());
           }
+          SourceRelinker.recordIntervals(view.withSources(sources), movingIntervalsS);
         });
     remainder = current.mapTopologies(this::removeObsoleteActors);
   }

@@ -5,6 +5,7 @@ import io.tieline.api.Graph;
 import io.tieline.api.ReportIntervals;
 import io.tieline.api.TopologyChanges.Link;
 import io.tieline.api.ViewDefinition;
+import io.tieline.engine.partition.change.ViewEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -107,20 +108,39 @@ public final class SourceRelinker {
         .toList();
   }
 
-  /** Links each key of {@code viewsBySource}, which {@code graph} must lack, to its view. */
-  public static Graph addSources(Graph graph, Map<ActorAddress, ActorAddress> viewsBySource) {
+  /** Records the report interval of each source of {@code view} in {@code intervalsS}. */
+  public static void recordIntervals(ViewEntry view, Map<ActorAddress, Integer> intervalsS) {
+    ReportIntervals intervals = ReportIntervals.fromParameters(view.parameters());
+    view.listSources()
+        .forEach(source -> intervalsS.put(source, intervals.findIntervalS(source.id())));
+  }
+
+  /**
+   * Links each key of {@code viewsBySource}, which {@code graph} must lack, to its view, with its
+   * report interval from {@code intervalsS}.
+   */
+  public static Graph addSources(
+      Graph graph,
+      Map<ActorAddress, ActorAddress> viewsBySource,
+      Map<ActorAddress, Integer> intervalsS) {
     Map<ActorAddress, List<ActorAddress>> sourcesByView = new HashMap<>();
     viewsBySource.forEach(
         (source, view) -> sourcesByView.computeIfAbsent(view, _ -> new ArrayList<>()).add(source));
     List<ViewDefinition> views = new ArrayList<>();
     for (ViewDefinition view : graph.views()) {
       List<ActorAddress> sources = sourcesByView.getOrDefault(view.address(), List.of());
+      if (sources.isEmpty()) {
+        views.add(view);
+        continue;
+      }
       List<String> ids = new ArrayList<>(view.sourceIds());
       sources.forEach(source -> ids.add(source.id()));
+      String type = sources.getFirst().type();
+      // A restored view has the intervals of its added sources already.
+      ViewDefinition linked = replaceSources(view, type, ids, view.parameters());
       views.add(
-          sources.isEmpty()
-              ? view
-              : replaceSources(view, sources.getFirst().type(), ids, view.parameters()));
+          replaceSources(
+              view, type, ids, relinkIntervals(linked, Set.copyOf(sources), sources, intervalsS)));
     }
     return new Graph(views);
   }

@@ -120,7 +120,8 @@ public final class TopologyPlanner {
     ClusterTopology current = duplicates.remainder;
     Graph target =
         GraphRebuilder.rebuildGraph(
-            SourceRelinker.addSources(graph, duplicates.viewsByMovingSource),
+            SourceRelinker.addSources(
+                graph, duplicates.viewsByMovingSource, duplicates.movingIntervalsS),
             current.map(),
             partitionIds);
     TopologyPlanner planner = new TopologyPlanner(current, partitionIds, target);

@@ -50,6 +50,7 @@ public final class ConflictMerger {
   private final Map<ActorAddress, LostView> lostViews = new LinkedHashMap<>();
 
   private final Map<ActorAddress, ActorAddress> viewsByLostSource = new LinkedHashMap<>();
+  private final Map<ActorAddress, Integer> lostIntervalsS = new HashMap<>();
   private final Map<Integer, List<SiteLink>> lostLinksByPartition = new TreeMap<>();
   private final Map<ActorAddress, PinnedView> pinnedViews = new HashMap<>();
   private final Set<ActorAddress> deletedActors = new HashSet<>();
@@ -107,7 +108,7 @@ public final class ConflictMerger {
     lostViews.forEach(this::restoreView);
     return TopologyPlanner.planRemoval(
         duplicates,
-        SourceRelinker.addSources(linkViews(allEdits), viewsByLostSource),
+        SourceRelinker.addSources(linkViews(allEdits), viewsByLostSource, lostIntervalsS),
         partitionIds,
         assembler -> {
           assembler.supersedeEdits(edits, brokenChanges);
@@ -133,6 +134,7 @@ public final class ConflictMerger {
         if (!view.isRemote()) {
           lostViews.put(view.address(), new LostView(edit.partitionId(), view));
           view.listSources().forEach(source -> viewsByLostSource.put(source, view.address()));
+          SourceRelinker.recordIntervals(view, lostIntervalsS);
         }
       }
     }
