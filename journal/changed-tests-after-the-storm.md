@@ -1,6 +1,6 @@
 # Tests changed after the storm
 
-**Problem.** The fixes after 1b2cef7d changed existing tests, oracles and fixtures, and some earlier changes had no second reader. A model that wrote none of them compared each with the former version.
+**Problem.** The fixes from 1b2cef7d to d2ff483c changed existing tests, oracles and fixtures, and some earlier changes had no second reader. A model that wrote none of them compared each with the former version.
 This was a reading of the differences; no bug was planted.
 
 ## Not as strict as before
@@ -38,7 +38,7 @@ This was a reading of the differences; no bug was planted.
 | `SimulationTest`, `ClusterInitializerTest`, `LoopTaskWorkTest` | More threads; a new case; `split` must pass | As strict, or stricter |
 | `StalledChangeTest` | Site c is blocked once its first partition is locked | The same assertions: open after 15 s, then complete |
 | `RebootTest` | The shown reading expires first | An easier input, for the rule that [Restarts](../docs/event-identity.md#restarts) documents |
-| `PartitionPropertyTest` | An overtaken reading over 5.5 s old becomes a resend | A narrower generator than in 0.3.0: the model has no readings that are not current |
+| `PartitionPropertyTest` | An overtaken reading over 5.5 s old becomes a resend | A narrower generator than before: the model has no readings that are not current |
 | `HistoryTransferTest` | The loss is acknowledged before the replay | It first requires the missing segments and the `retry`. Not weaker |
 | `ClosedLoopWorkload` | A dispatcher resolves an unknown state | Only where the breaker agrees, or after the planned loss of a shed, and not while inhibits are unconfirmed. Valid |
 | A refused `remove-node` | The node stays, or is removed after a kill | `RemovalRefusalChecker` requires the named histories on its disk. Valid |
