@@ -11,6 +11,7 @@ Recording every addition was rejected: a grid that is loaded by one `topology ap
 
 **Cost.** One more round trip to resolve a `view` that has lost a transformer. The result is cached for 30 s.
 
-**Limit.** Events name their actors by id, so the former transformer's own events, and those of its removed meters, follow the id.
+**Open.** Events name their actors by id, so the former transformer's own events, and those of its removed meters, follow the id. A tester of this fix showed that on real processes:
+the former region's indices fall. Before the fix, both regions had those events. A scope would need a range of times for each such key, which was not built.
 
-**Test.** `MovedOutageTest.aTransformerWhoseIdIsUsedAgainLeavesItsFormerSubstation`.
+**Test.** `MovedOutageTest.aTransformerWhoseIdIsUsedAgainLeavesItsFormerSubstation`. `aRemovedMetersOutageStaysWhenItsTransformersIdIsUsedAgain` is an expected failure.

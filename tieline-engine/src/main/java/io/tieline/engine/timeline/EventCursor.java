@@ -11,7 +11,8 @@ import java.util.TreeMap;
  * A reader's position in each partition. It has read nothing of any other partition.
  *
  * @param unverifiedDigest the digest of the scope with which the positions have advanced while a
- *     site could not name its part of that scope; 0 without such a scope
+ *     site could not name its part of that scope, or the topology was changing; 0 without such a
+ *     scope
  */
 record EventCursor(boolean newestFirst, Map<Integer, Position> positions, long unverifiedDigest) {
   /** Stands for several different scopes, of which at most one was complete. */
@@ -52,17 +53,15 @@ record EventCursor(boolean newestFirst, Map<Integer, Position> positions, long u
   }
 
   /** Returns the cursor after a page that was read with {@code scope}. */
-  EventCursor recordScope(Scope scope) {
+  EventCursor recordScope(Scope scope, boolean complete) {
     long digest =
         unverifiedDigest == 0 || unverifiedDigest == scope.digest() ? scope.digest() : MIXED_DIGEST;
-    return new EventCursor(newestFirst, positions, scope.unreachableSites().isEmpty() ? 0 : digest);
+    return new EventCursor(newestFirst, positions, complete ? 0 : digest);
   }
 
   /** Returns whether {@code scope} is complete, and earlier pages were read with another one. */
-  boolean mayHaveSkippedEvents(Scope scope) {
-    return unverifiedDigest != 0
-        && unverifiedDigest != scope.digest()
-        && scope.unreachableSites().isEmpty();
+  boolean mayHaveSkippedEvents(Scope scope, boolean complete) {
+    return unverifiedDigest != 0 && unverifiedDigest != scope.digest() && complete;
   }
 
   String encode() {

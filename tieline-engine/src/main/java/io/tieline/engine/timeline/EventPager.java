@@ -3,6 +3,7 @@ package io.tieline.engine.timeline;
 import io.tieline.engine.timeline.EventCursor.Position;
 import io.tieline.engine.timeline.EventRead.Entry;
 import io.tieline.engine.timeline.EventRead.Reply;
+import io.tieline.engine.timeline.ScopeResolver.Scopes;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.event.EventPage;
 import io.tieline.protocol.event.EventQuery;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,8 +39,18 @@ final class EventPager {
     cursor = EventCursor.decode(query.cursor(), query.newestFirst());
   }
 
-  CompletableFuture<EventPage> readPage(
-      OwnerCalls calls, ClusterMap map, Scope scope, long scanTimeNs) {
+  /**
+   * The result is empty if {@code mayWait}, and the cursor could pass events of actors that a
+   * topology change is bringing into the scope. Otherwise a later page reports them as a gap.
+   */
+  CompletableFuture<Optional<EventPage>> readPage(
+      OwnerCalls calls, ClusterMap map, Scopes scopes, long scanTimeNs, boolean mayWait) {
+    boolean waits = mayWait && !query.newestFirst() && cursor.unverifiedDigest() == 0;
+    if (waits && scopes.changing()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    Scope scope = scopes.followed();
+    TopologyCheck topology = new TopologyCheck(map);
     int partitionCount = map.getSites().stream().mapToInt(site -> site.partitions().size()).sum();
     int share =
         Math.max(
@@ -52,12 +64,19 @@ final class EventPager {
             scope,
             0,
             id -> EventRead.encodeRequest(request, scanTimeNs, cursor.positions().get(id)),
-            (id, reply) -> replies.put(id, Reply.read(reply)))
-        .thenApply(unreachableSites -> createPage(replies, scope, unreachableSites));
+            (id, reply) -> replies.put(id, Reply.read(topology.addReply(id, reply))))
+        .thenApply(unreachableSites -> {
+          boolean changing = scopes.changing() || (!scope.isAll() && topology.isNewerThanMap());
+          return waits && changing
+              ? Optional.empty()
+              : Optional.of(createPage(replies, scope, changing, unreachableSites));
+        });
   }
 
   /** {@code replies} is by partition id. */
-  EventPage createPage(Map<Integer, Reply> replies, Scope scope, List<String> unreachableSites) {
+  EventPage createPage(
+      Map<Integer, Reply> replies, Scope scope, boolean changing, List<String> unreachableSites) {
+    boolean complete = !changing && scope.unreachableSites().isEmpty();
     int sign = query.newestFirst() ? -1 : 1;
     PriorityQueue<Map.Entry<Integer, Reply>> queue =
         new PriorityQueue<>(
@@ -94,9 +113,10 @@ final class EventPager {
     }
     return new EventPage(
         events,
-        cursor.recordScope(scope).encode(),
+        cursor.recordScope(scope, complete).encode(),
         !queue.isEmpty() || replies.values().stream().anyMatch(Reply::hasMore),
-        replies.values().stream().anyMatch(Reply::gap) || cursor.mayHaveSkippedEvents(scope),
+        replies.values().stream().anyMatch(Reply::gap)
+            || cursor.mayHaveSkippedEvents(scope, complete),
         unreachableSites);
   }
 

@@ -125,7 +125,7 @@ final class EventRead implements EventScan.Visitor {
             throw new AdminException("a segment of events is being fetched");
           }
           return start
-              .write(new WireWriter())
+              .write(recording.versions().write(new WireWriter()))
               .writeVarLong(scan.getPosition())
               .writeVarLong(read.scannedMs)
               .writeBoolean(scan.hasMore())

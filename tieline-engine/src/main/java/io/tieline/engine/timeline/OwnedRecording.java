@@ -10,6 +10,7 @@ record OwnedRecording(
     int partitionId,
     String site,
     ActorGraph graph,
+    TopologyCheck.OwnerVersions versions,
     PartitionHistory history,
     ReadQueue queue,
     EventLoop loop) {

@@ -257,6 +257,8 @@ final class OwnerCalls {
             id,
             Objects.requireNonNull(directory.getMap()).getHomeSite(id).name(),
             owner.getGraph(),
+            TopologyCheck.OwnerVersions.forChange(
+                Objects.requireNonNull(host.findOwnedState(id)).getChange()),
             Objects.requireNonNull(host.findHistory(id)),
             lane.queue,
             loop);

@@ -1,6 +1,7 @@
 package io.tieline.engine.timeline;
 
 import io.tieline.engine.timeline.ReportRead.Position;
+import io.tieline.engine.timeline.ScopeResolver.Scopes;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.runtime.EventLoop;
@@ -8,6 +9,7 @@ import io.tieline.runtime.wire.WireReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -38,8 +40,9 @@ final class ReportCollector {
   /** Where each unfinished partition continues, by id. */
   private final Map<Integer, Position> positions = new TreeMap<>();
 
-  private final CompletableFuture<Report> result = new CompletableFuture<>();
+  private final CompletableFuture<Optional<Report>> result = new CompletableFuture<>();
   private boolean hasUnblockedScan;
+  private boolean mayWait;
 
   ReportCollector(
       EventLoop loop,
@@ -55,8 +58,14 @@ final class ReportCollector {
     deadlineNs = loop.getNowNs() + TimelineService.REPORT_TIMEOUT_MS * NS_PER_MS;
   }
 
-  CompletableFuture<Report> collectReport(Scope scope) {
-    runRound(scope, true);
+  /** The result is empty if {@code mayWait}, and a topology change could falsify the report. */
+  CompletableFuture<Optional<Report>> collectReport(Scopes scopes, boolean mayWait) {
+    this.mayWait = mayWait;
+    if (mayWait && scopes.changing()) {
+      result.complete(Optional.empty());
+    } else {
+      runRound(scopes.reachable(), true);
+    }
     return result;
   }
 
@@ -68,6 +77,7 @@ final class ReportCollector {
                 ? loop.varyConstant(FIRST_SCAN_TIME_MS, 0, 1)
                 : loop.varyConstant(LATER_SCAN_TIME_MS, 0, 1));
     hasUnblockedScan = false;
+    TopologyCheck topology = new TopologyCheck(map);
     calls
         .callOwners(
             map,
@@ -78,9 +88,19 @@ final class ReportCollector {
                 first || positions.containsKey(id)
                     ? ReportRead.encodeRequest(request, scanTimeNs, positions.get(id))
                     : null,
-            this::addReply)
-        .thenAccept(unreachableSites ->
-            finishRound(new Scope(scope.keys(), scope.digest(), unreachableSites)))
+            (id, reply) -> addReply(id, topology.addReply(id, reply)))
+        .thenAccept(unreachableSites -> {
+          // Only the first round reads the sources and their open periods.
+          boolean spansMove = first && topology.spansMove();
+          if (mayWait && (spansMove || (first && !scope.isAll() && topology.isNewerThanMap()))) {
+            result.complete(Optional.empty());
+          } else if (spansMove) {
+            throw new AdminException(
+                "a topology change is applied in only some partitions, so the report could count its sources twice or not at all");
+          } else {
+            finishRound(new Scope(scope.keys(), scope.digest(), unreachableSites));
+          }
+        })
         .exceptionally(failure -> {
           result.completeExceptionally(failure);
           return null;
@@ -109,7 +129,7 @@ final class ReportCollector {
       report.unreachableSites = unreachableSites;
       totalsBySite.keySet().removeAll(unreachableSites);
       totalsBySite.values().forEach(report::addTotals);
-      result.complete(report);
+      result.complete(Optional.of(report));
     } else if (hasCallerLeft.getAsBoolean()) {
       throw new AdminException(
           "the client has closed its connection before the report was complete");

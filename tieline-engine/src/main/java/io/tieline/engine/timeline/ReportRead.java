@@ -106,11 +106,11 @@ final class ReportRead implements EventScan.Visitor {
             start.nextNumber(), start.lastNumber(), 1, request.fromUnixMs(), request.toUnixMs());
     return new EventScan(recording, selection, read)
         .start(deadlineNs, recording.loop().varyConstant(JOB_STEP_COUNT, 1, 2))
-        .thenApply(read::encodeReply);
+        .thenApply(scan -> read.writeReply(recording.versions().write(new WireWriter()), scan));
   }
 
-  private WireWriter encodeReply(EventScan scan) {
-    WireWriter reply = report.write(new WireWriter());
+  private WireWriter writeReply(WireWriter output, EventScan scan) {
+    WireWriter reply = report.write(output);
     return scan.hasMore()
         ? new Position(
                 start.lineage(), scan.getPosition() + 1, start.lastNumber(), start.sourceCount())

@@ -23,8 +23,9 @@ final class ScopeResolver {
    * @param reachable what the reachable sites have below the view
    * @param followed also what was below it before a site became unreachable. The reachable sites
    *     may have events of those actors, which a cursor would otherwise pass
+   * @param changing whether a topology change was in progress, so that both may lack actors
    */
-  record Scopes(Scope reachable, Scope followed) {}
+  record Scopes(Scope reachable, Scope followed, boolean changing) {}
 
   private record Entry(Scopes scopes, long topologyVersionSum, long expiryNs) {}
 
@@ -42,7 +43,7 @@ final class ScopeResolver {
   /** {@code view} is an address, or empty for all actors. */
   CompletableFuture<Scopes> resolveScopes(ClusterMap map, String view) {
     if (view.isEmpty()) {
-      return CompletableFuture.completedFuture(new Scopes(Scope.ALL, Scope.ALL));
+      return CompletableFuture.completedFuture(new Scopes(Scope.ALL, Scope.ALL, false));
     }
     ActorAddress address = ActorAddress.parse(view);
     Entry cached = entries.get(address);
@@ -84,7 +85,8 @@ final class ScopeResolver {
             scope,
             former == null || complete
                 ? scope
-                : scope.addKeys(Arrays.stream(former.scopes().followed().keys())));
+                : scope.addKeys(Arrays.stream(former.scopes().followed().keys())),
+            changing);
     entries.put(
         address,
         new Entry(

@@ -20,6 +20,7 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -37,6 +38,9 @@ public final class TimelineService {
 
   /** A page's time for finding the views below its view, and then for scanning at the owners. */
   private static final long SCAN_TIME_NS = 120_000_000;
+
+  /** How long a read waits for the end of a topology change that affects its result. */
+  private static final long TOPOLOGY_TIMEOUT_NS = 3_000_000_000L;
 
   private static final long MIN_SCAN_TIME_NS = 20_000_000;
   private static final long NS_PER_MS = 1_000_000;
@@ -96,17 +100,7 @@ public final class TimelineService {
   }
 
   private CompletableFuture<EventPage> pollEvents(EventQuery query, long deadlineNs) {
-    ClusterMap map = getMap();
-    EventPager pager = new EventPager(query);
-    long scanEndNs = loop.getNowNs() + SCAN_TIME_NS;
-    return scopes
-        .resolveScopes(map, query.view())
-        .thenCompose(resolved ->
-            pager.readPage(
-                calls,
-                map,
-                resolved.followed(),
-                Math.max(MIN_SCAN_TIME_NS, scanEndNs - loop.getNowNs())))
+    return waitForTopology(mayWait -> readPage(query, mayWait))
         .thenCompose(page -> {
           if (!page.events().isEmpty()
               || page.hasMore()
@@ -118,6 +112,41 @@ public final class TimelineService {
           loop.createTimer(() -> next.complete(query.withCursor(page.nextCursor())))
               .scheduleBy(Math.min(deadlineNs, loop.getNowNs() + POLL_INTERVAL_NS));
           return next.thenCompose(nextQuery -> pollEvents(nextQuery, deadlineNs));
+        });
+  }
+
+  private CompletableFuture<Optional<EventPage>> readPage(EventQuery query, boolean mayWait) {
+    ClusterMap map = getMap();
+    EventPager pager = new EventPager(query);
+    long scanEndNs = loop.getNowNs() + SCAN_TIME_NS;
+    return scopes
+        .resolveScopes(map, query.view())
+        .thenCompose(resolved ->
+            pager.readPage(
+                calls,
+                map,
+                resolved,
+                Math.max(MIN_SCAN_TIME_NS, scanEndNs - loop.getNowNs()),
+                mayWait));
+  }
+
+  /** Repeats {@code read} while it has no result. It must have one if its argument is false. */
+  private <T> CompletableFuture<T> waitForTopology(
+      Function<Boolean, CompletableFuture<Optional<T>>> read) {
+    return repeatRead(read, loop.getNowNs() + TOPOLOGY_TIMEOUT_NS);
+  }
+
+  private <T> CompletableFuture<T> repeatRead(
+      Function<Boolean, CompletableFuture<Optional<T>>> read, long deadlineNs) {
+    return read.apply(loop.getNowNs() < deadlineNs)
+        .thenCompose(result -> {
+          if (result.isPresent()) {
+            return CompletableFuture.completedFuture(result.get());
+          }
+          CompletableFuture<Boolean> pause = new CompletableFuture<>();
+          loop.createTimer(() -> pause.complete(true))
+              .scheduleBy(loop.getNowNs() + POLL_INTERVAL_NS);
+          return pause.thenCompose(_ -> repeatRead(read, deadlineNs));
         });
   }
 
@@ -161,12 +190,14 @@ public final class TimelineService {
   /** The report fails at the end of its next round once {@code hasCallerLeft} is true. */
   public CompletableFuture<Report> computeReport(
       ReportRequest request, BooleanSupplier hasCallerLeft) {
-    return runRequest(map -> {
-      ReportCollector collector = new ReportCollector(loop, calls, map, request, hasCallerLeft);
-      return scopes
-          .resolveScopes(map, request.view())
-          .thenCompose(resolved -> collector.collectReport(resolved.reachable()));
-    });
+    return runRequest(_ ->
+        waitForTopology(mayWait -> {
+          ClusterMap map = getMap();
+          ReportCollector collector = new ReportCollector(loop, calls, map, request, hasCallerLeft);
+          return scopes
+              .resolveScopes(map, request.view())
+              .thenCompose(resolved -> collector.collectReport(resolved, mayWait));
+        }));
   }
 
   private <T> CompletableFuture<T> runRequest(

@@ -43,7 +43,7 @@ class EventPagerTest {
 
     EventPage page =
         new EventPager(EventQuery.ALL.withNewestFirst(newestFirst))
-            .createPage(Map.of(1, unfinished, 2, finished), Scope.ALL, List.of());
+            .createPage(Map.of(1, unfinished, 2, finished), Scope.ALL, false, List.of());
 
     assertThat(page.events()).containsExactly(entries.getFirst().event());
     assertThat(page.hasMore()).isTrue();

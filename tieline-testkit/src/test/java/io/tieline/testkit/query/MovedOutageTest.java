@@ -66,6 +66,21 @@ class MovedOutageTest {
   }
 
   @Test
+  void aRemovedMetersOutageStaysWhenItsTransformersIdIsUsedAgain() {
+    OutageFixture fixture = createFixture(false);
+    interruptSupply(fixture, List.of("M20"));
+    OutageFixture.listMeters(2).forEach(fixture.grid::removeMeter);
+    fixture.grid.applyTopology();
+    fixture.grid.placeTransformer("T2", "S2", "a");
+    fixture.grid.placeMeter("M30", "T2");
+    fixture.grid.applyTopology();
+    List<Long> counts = countInterruptions(fixture, "substation/S1", "substation/S2");
+
+    KnownIssue.expectFailure(
+        "interruptions", () -> assertThat(counts).as("interruptions").containsExactly(1L, 0L));
+  }
+
+  @Test
   void aTransformerWhoseIdIsUsedAgainLeavesItsFormerSubstation() {
     OutageFixture fixture =
         new OutageFixture(
