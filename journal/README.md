@@ -147,6 +147,10 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Frames at scale](frames-at-scale.md) | Dedicated relays, longer rounds, and the lag by hop |
 | | [GC pauses](gc-pauses.md) | The heap of a node on two cores |
 | | [Changed tests](storm-changed-tests.md) | A second reading of the tests that this work changed |
+| After the storm | [An old partition](aged-partition.md) | What each operation costs with a week of readings and 400 days of events |
+| | [Withholding brokers](withholding-brokers.md) | Storing batches at a broker that delivers nothing while a message is unacknowledged |
+| | [The closed-loop check](closed-loop-check.md) | Commands on real processes, with a receiver that switches the load |
+| | [Changed tests](changed-tests-after-the-storm.md) | A second reading of the tests that these fixes changed |
 
 ## Bugs
 
@@ -584,3 +588,46 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [unknown-meter-lost-at-broker](bugs/unknown-meter-lost-at-broker.md): A source acknowledged the readings of a meter that was not in the topology yet
 - [false-outages-in-overload](bugs/false-outages-in-overload.md): An overloaded cluster recorded outages of meters that had supply
 - [init-fails-at-first-timeout](bugs/init-fails-at-first-timeout.md): `cluster init` failed at one timeout
+- [abandoned-reports-block-reads](bugs/abandoned-reports-block-reads.md): Abandoned reports blocked all reads of events
+- [changes-file-waits-for-heal](bugs/changes-file-waits-for-heal.md): During a network partition, `--changes` could not move a meter that has a report interval
+- [client-reconnects-on-slow-link](bugs/client-reconnects-on-slow-link.md): Clients with 10,000 views reconnected without end at 2 Mbit/s
+- [console-area-omits-sheds](bugs/console-area-omits-sheds.md): The page of a substation or region said "Rules 0" above a shed
+- [console-dialog-blocks-sign-in](bugs/console-dialog-blocks-sign-in.md): An invisible dialog blocked the sign-in form
+- [console-incomplete-list-after-heal](bugs/console-incomplete-list-after-heal.md): A region's substations stayed incomplete for 30 s after a heal
+- [console-layout-and-dialog-faults](bugs/console-layout-and-dialog-faults.md): Small faults of the console's layout and dialogs
+- [console-pager-skips-pages](bugs/console-pager-skips-pages.md): Previous and then Next skipped a page
+- [console-reconnects-late](bugs/console-reconnects-late.md): The console reconnected up to 20 s after its node had returned
+- [console-timeline-first-duration](bugs/console-timeline-first-duration.md): A timeline row showed its first event's duration for all
+- [console-trend-dates-backfill-by-arrival](bugs/console-trend-dates-backfill-by-arrival.md): A meter's trend drew backfill as present load
+- [console-trend-hides-degraded-steps](bugs/console-trend-hides-degraded-steps.md): A trend drew held values as measured load
+- [copies-of-an-old-partition](bugs/copies-of-an-old-partition.md): Three faults in the copies of an old partition
+- [first-request-of-a-command-times-out](bugs/first-request-of-a-command-times-out.md): A command failed on busy cores, although its node answered
+- [history-reads-during-a-change](bugs/history-reads-during-a-change.md): Reports and filtered followers were wrong during a topology change
+- [hivemq-withholds-messages](bugs/hivemq-withholds-messages.md): With HiveMQ, an unknown meter or an unreachable site stalled the MQTT source
+- [interval-read-as-offset](bugs/interval-read-as-offset.md): A mapped interval was saved with its end as the offset
+- [invalid-token-file-cancels-revocation](bugs/invalid-token-file-cancels-revocation.md): An invalid token file kept a revoked token
+- [last-gasp-at-end-of-backlog](bugs/last-gasp-at-end-of-backlog.md): A last gasp at the end of a backlog was no outage for 6 s
+- [late-effect-restores-shed](bugs/late-effect-restores-shed.md): A shed that took effect late restored itself
+- [manual-shed-logs-blocked-restore](bugs/manual-shed-logs-blocked-restore.md): Each manual shed added a "restore, blocked" decision
+- [merge-restores-view-without-parents](bugs/merge-restores-view-without-parents.md): A merge left a transformer without a substation or region
+- [moved-view-loses-unknown-state](bugs/moved-view-loses-unknown-state.md): An unknown state turned `restored` under another wildcard rule
+- [mqtt-sessions-start-behind-backlog](bugs/mqtt-sessions-start-behind-backlog.md): An MQTT source that started behind a backlog lost readings, or stopped for every site
+- [names-that-no-action-can-address](bugs/names-that-no-action-can-address.md): A rule named `..` and a transformer `*` could not be operated
+- [python-followers-fill-executor](bugs/python-followers-fill-executor.md): Python followers blocked the client's posts and links
+- [quota-forecast-misses-growth](bugs/quota-forecast-misses-growth.md): A change passed the comparison of quotas, and expired half of the readings
+- [rebooted-meters-search-whole-history](bugs/rebooted-meters-search-whole-history.md): Rebooted meters searched their whole history
+- [reconciliation-resets-healthy-rules](bugs/reconciliation-resets-healthy-rules.md): A reconciliation reset the rule states of healthy sites
+- [replacement-expires-history](bugs/replacement-expires-history.md): The replacement of a dead node expired the oldest readings
+- [report-scans-whole-log](bugs/report-scans-whole-log.md): Reports timed out once the event log was long
+- [returning-meters-starve-feed](bugs/returning-meters-starve-feed.md): The return of moved meters delayed the sheds of other transformers
+- [reused-transformer-id-keeps-former-region](bugs/reused-transformer-id-keeps-former-region.md): A transformer whose id was used again stayed below its former region
+- [revoked-token-long-poll](bugs/revoked-token-long-poll.md): A revoked token's long poll got events for 30 s
+- [short-outage-before-freeze](bugs/short-outage-before-freeze.md): An outage just before a move was not logged
+- [silence-around-lost-feed](bugs/silence-around-lost-feed.md): A silence around the loss of a meter's feed is not logged (open)
+- [snapshot-repeats-after-slow-transfer](bugs/snapshot-repeats-after-slow-transfer.md): A slow snapshot was followed by another
+- [takeover-beside-readdressed-site](bugs/takeover-beside-readdressed-site.md): A takeover overlooked a running site with new addresses
+- [takeover-time-ignores-damaged-segment](bugs/takeover-time-ignores-damaged-segment.md): A takeover's time did not allow for a damaged segment
+- [unbounded-queues](bugs/unbounded-queues.md): Queues and maps without a bound
+- [unkeyed-records-stay-fresh](bugs/unkeyed-records-stay-fresh.md): A slow meter stayed fresh behind a dead Kafka source
+- [unknown-meter-leads](bugs/unknown-meter-leads.md): Two ways to lose the readings of unknown meters
+- [unread-websocket-stays-open](bugs/unread-websocket-stays-open.md): A WebSocket that never read kept its TCP connection
