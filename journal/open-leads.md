@@ -39,3 +39,13 @@ From the developers' reading:
 - `CheckpointClient` and `RegisterExchange` still wait for the timeout of a cached owner that is dead.
 - A standby's simulated lag after a cut of 3.5 s reaches 14.8 s, against its limit of 15.
 - On a busy machine, a new cluster twice failed the set-up of a test in `test_ingest.py`. In the run that was read, the first reading of another site's meter got `retry`, and that set-up now resends it. Searching the writer's own site first may have made this likelier.
+
+## From the testers after the storm
+
+Seen once, or read in the code:
+
+- Removing a meter that has moved sends its events back to its first region. A meter that is added again takes its former device's events along when it next moves.
+- A second last gasp, sent as backfill during a move, split one outage in two. So did a resend of a boot-relative reading beside a lost segment, and `acknowledge-loss`.
+- A dark meter that moves to a new transformer can get a later `since_unix_ms`. One restarted gateway was slow to adopt a moved meter.
+- A transformer that moves between two healthy sites during a third site's takeover gets an `unknown` rule state.
+- No tester ran physically full disks, sustained overload, sources over TLS, or the quota and heap refusals of these fixes on real processes.
