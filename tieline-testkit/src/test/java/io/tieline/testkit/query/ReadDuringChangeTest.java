@@ -8,7 +8,6 @@ import io.tieline.engine.timeline.ReportRequest;
 import io.tieline.engine.timeline.TimelineService;
 import io.tieline.protocol.event.EventQuery;
 import io.tieline.protocol.event.RecordedEvent;
-import io.tieline.testkit.runtime.PathConditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,32 +66,30 @@ class ReadDuringChangeTest {
 
   @Test
   void aFollowerGetsEveryEventWhileATransformerIsReplaced() {
-    fixture
-        .cluster
-        .getNetwork()
-        .setBaseConditions(
-            PathConditions.withDelay(2_000_000), PathConditions.withDelay(80_000_000));
+    fixture.grid.placeTransformer("T2", "S1", "b");
+    fixture.grid.applyTopology();
+    fixture.grid.runForMs(2_000);
     EventQuery query = EventQuery.ALL.withView("substation/S1").withTypes(List.of("outage_start"));
     Map<String, List<RecordedEvent>> eventsBySite = new TreeMap<>();
     for (String site : fixture.cluster.listSites()) {
       followEvents(site, query, eventsBySite.computeIfAbsent(site, _ -> new ArrayList<>()));
     }
     fixture.grid.runForMs(1_000);
-    fixture.grid.placeTransformer("T9", "S1", "a");
+    fixture.grid.placeTransformer("T9", "S1", "b");
     OutageFixture.listMeters(2).forEach(meter -> fixture.grid.placeMeter(meter, "T9"));
     CompletableFuture<?> change = fixture.grid.startTopologyChange();
-    for (int outageCount = 0; outageCount < 20; outageCount++) {
+    for (int outageCount = 0; outageCount < 50; outageCount++) {
       fixture.sendLastGasp("M20");
-      fixture.grid.runForMs(100);
+      fixture.grid.runForMs(20);
       fixture.restoreSupply("M20");
-      fixture.grid.runForMs(100);
+      fixture.grid.runForMs(20);
     }
     fixture.grid.runForMs(3_000);
 
     assertThat(change).isCompleted();
     assertThat(hasGap).isFalse();
     List<RecordedEvent> expectedEvents = fixture.grid.listEvents("substation/S1", "outage_start");
-    assertThat(expectedEvents).filteredOn(RecordedEvent::view, "meter/M20").hasSize(20);
+    assertThat(expectedEvents).filteredOn(RecordedEvent::view, "meter/M20").hasSize(50);
     assertThat(eventsBySite.values()).containsOnly(expectedEvents);
   }
 }
