@@ -20,6 +20,7 @@ import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.issue.KnownIssue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -196,6 +197,20 @@ class WildcardRuleTest {
 
     runAtPower(200);
     assertThat(listCommandsOfT3()).containsExactly("SHED a");
+  }
+
+  @Test
+  void aShedViewThatMovesToARuleWithAnotherWebhookIsShedOnce() {
+    applyRulesWithDifferentThresholds("http://other-receiver");
+    runAtPower(200);
+
+    fixture.sites[3] = "a";
+    changeTopology();
+    fixture.runFor(12_000);
+
+    assertThat(listCommandsOfT3()).startsWith("SHED b");
+    KnownIssue.expectFailure(
+        "commands of T3", () -> assertThat(listCommandsOfT3()).as("commands of T3").hasSize(1));
   }
 
   @Test
