@@ -2,10 +2,13 @@ package io.tieline.testkit.rule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.grid.GridApplication;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +31,13 @@ final class ReconciledRuleTest {
   private void rollBackDuringMove(List<Map<String, byte[]>> images) {
     fixture.sites[1] = "a";
     var unused = fixture.startTopologyChange();
-    fixture.runFor(900);
+    int partitionId = fixture.cluster.locatePartition(ActorAddress.parse("transformer/T1"));
+    PartitionHost host = fixture.findOwner("transformer/T1").getNode().getPartitionHost();
+    fixture.cluster.waitUntil(
+        "the origin knows of the commit",
+        10_000 * RuleFixture.MS,
+        () ->
+            Objects.requireNonNull(host.findOwnedState(partitionId)).getChange().getStatus().isInProgress());
     fixture.rollBackSite("b", images);
     fixture.runFor(25_000);
   }
