@@ -15,4 +15,4 @@ A view that was imported in the broken change still becomes `unknown`. Its origi
 
 **Limit**, from reading. If a view moved twice, both moves are lost, and a rule was removed between them, that rule comes back until the next `rules apply`.
 
-**Test.** `ReconciledRuleTest`.
+**Test.** `ReconciledRuleTest`. Its first version rolled the site back after a fixed time, which later changes moved past the end of the move; it now waits for the commit.

@@ -37,7 +37,10 @@ final class ReconciledRuleTest {
         "the origin knows of the commit",
         10_000 * RuleFixture.MS,
         () ->
-            Objects.requireNonNull(host.findOwnedState(partitionId)).getChange().getStatus().isInProgress());
+            Objects.requireNonNull(host.findOwnedState(partitionId))
+                .getChange()
+                .getStatus()
+                .isInProgress());
     fixture.rollBackSite("b", images);
     fixture.runFor(25_000);
   }
