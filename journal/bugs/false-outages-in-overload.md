@@ -31,6 +31,7 @@ A storm of 120,000 meters on five shared cores finished no change, and so showed
 **The storm again.** On 511e2ddc, three runs with a lag p99 of 2.1, 1.3 and 0.6 s each recorded exactly the 300,091 outages. In the third, one transformer had 120 of its 149 dark meters in `outages` after 12 s.
 The paused timeout was the log's, which restarts after each loss of a feed. The list now has its own; `MovedOutageTest.aMoveAfterAShortLossOfTheFeedDoesNotDelayTheOutageList`.
 Three runs of 915ee6d6 were then correct, with a lag p99 of 0.6 to 0.7 s. None of the six was as overloaded as the two that found the bug, and the one missing outage was not traced.
+Three runs of 6aab210c, which has the later fixes, were correct too. The overloaded runs had 21%, 18% and 3% stale reads, and finished 15, 18 and 24 changes; 0.3.0 had 27%, 26% and 18%, and 10 to 12.
 
 **A regression.** A model that tested the fix found that a moved meter kept the rest of its former timeout after its report interval was lowered, so its outage was unseen for up to 45 minutes.
 The rest is now capped by the present timeout; `MovedOutageTest.aMovedMeterTakesItsLoweredTimeout`.

@@ -30,4 +30,6 @@ The first simulations had no delay within a site, and the reading was then saved
 **Not measured** on the 120 servers. The last row of the first table is not explained by it. That transformer moved between the end of its hold and the confirmation, and its delay fits a restart at the change's end.
 In the simulator such a move pauses the hold for 0.5 s, and delays the shed by at most 0.8 s. A longer freeze, which loses the feed or [exceeds the pauses' 2 s](pauses-discard-whole-hold.md), is a guess.
 
+**What remains.** In three storms of 1M meters on 32 cores with this fix, the latest command still came 4.3, 6.0 and 7.1 s after its hold, with a p99 of 2.4 to 2.6 s. Those were not traced.
+
 **Test.** `ReturningMeterHoldTest`.
