@@ -13,6 +13,11 @@
 
 **Fix.** See [withholding brokers](../withholding-brokers.md).
 
+**A bug in that fix**, found by another tester, a model: a source that restarted during an outage deadlocked its round of unknown meters' batches, because new batches
+had used the reserve for an unknown depth. In `connectors/mqtt_hivemq_restart_stalls_unknown_meters.py` it saved 0 of 996 readings after the meter's addition.
+A round now copies its batches before that reserve runs out, and all readings are saved. `UnknownBatchesQueueTest.aReconnectionDuringAnOutageLosesNothing` and
+`copiesFullInheritedBatchesDuringAnOutage` fail without that. `losesATransferThatExceedsTheReserveAfterAReconnection` is the expected failure for 8 MB of new readings at once.
+
 **Still open.** During an outage the source pauses for every site after a restart or 750 batches. The script's `--outage --restart` is the expected failure.
 
 **Tests.** `UnknownBatchesQueueTest`, `DeferredBatchesTest`, and `MqttDeferrerTest.defersEarlyOnlyIfTheBrokerSendsNothingBehindAStalledMessage`.

@@ -149,6 +149,16 @@ final class DeferredBatches {
     return receivedCount - acknowledgedCount + publications.size();
   }
 
+  /**
+   * Returns whether the depth is unknown, and the broker withholds batches that have used a quarter
+   * of {@code maxUnknownDepthGrowth}. Only acknowledgements restore that reserve.
+   */
+  synchronized boolean isReserveLow() {
+    return !depthKnown
+        && !withheldIds.isEmpty()
+        && publishedCount - acknowledgedCount >= maxUnknownDepthGrowth / 4;
+  }
+
   /** Returns the size of the confirmed batches that have not arrived. */
   synchronized long getWithheldBytes() {
     return withheldBytes;

@@ -257,12 +257,17 @@ final class UnknownBatches {
     }
     long depth = open.batches().getDepth() - open.batches().countUnconfirmedBatches();
     boolean outdated = storedRevision != topologyRevision && nowNs - nextRoundNs >= 0;
-    if (!runningRound && !storedBatches.isEmpty() && (outdated || depth >= maxBatchCount / 2)) {
+    // A round publishes before it acknowledges, so it must end before either limit on confirmations
+    // is reached: the maximum depth, or the reserve for an unknown depth.
+    boolean mustCopy = depth >= maxBatchCount * 5L / 6 || open.batches().isReserveLow();
+    if (!runningRound
+        && !storedBatches.isEmpty()
+        && (outdated || mustCopy || depth >= maxBatchCount / 2)) {
       runningRound = true;
       roundStartNs = nowNs;
       remainingBatchCount = storedBatches.size();
     }
-    if (runningRound && !copying && depth >= maxBatchCount * 5L / 6) {
+    if (runningRound && !copying && mustCopy) {
       startCopying();
     }
     // The new batches take room in the broker's queue before the former ones are acknowledged.

@@ -9,7 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -40,10 +42,16 @@ final class UnknownBatchesQueueTest {
 
   private MqttDeferralSession.Connection createConnection() {
     return new MqttDeferralSession.Connection(
-        new DeferredBatches(2 << 20, MAX_BATCH_COUNT, MAX_BATCH_COUNT / 6),
+        new DeferredBatches(4 << 20, MAX_BATCH_COUNT, MAX_BATCH_COUNT / 6),
         publishedPayloads::add,
         65_000,
         16);
+  }
+
+  private void reopenConnection() {
+    connection.batches().close();
+    connection = createConnection();
+    inFlightCount = 0;
   }
 
   private boolean writeBatch(byte[] payload, Delivery delivery) {
@@ -70,14 +78,18 @@ final class UnknownBatchesQueueTest {
   private void deliverPayloads() {
     int windowSize =
         !withholding ? Integer.MAX_VALUE : inFlightCount == 0 ? WITHHOLDING_WINDOW_SIZE : 0;
+    DeferredBatches receiver = connection.batches();
     while (inFlightCount < Math.min(windowSize, queuedPayloads.size())) {
-      connection.batches().addBatch(queuedPayloads.get(inFlightCount++), () -> this::removePayload);
+      receiver.addBatch(queuedPayloads.get(inFlightCount++), () -> () -> removePayload(receiver));
     }
   }
 
-  private void removePayload() {
-    queuedPayloads.removeFirst();
-    inFlightCount--;
+  /** A closed connection sends no acknowledgement. */
+  private void removePayload(DeferredBatches receiver) {
+    if (!receiver.isClosed()) {
+      queuedPayloads.removeFirst();
+      inFlightCount--;
+    }
   }
 
   private void runSteps(int stepCount) throws InterruptedException {
@@ -126,9 +138,7 @@ final class UnknownBatchesQueueTest {
     withholding = withholds;
     for (int count = 0; count < 10; count++) {
       addEvents(EVENT_COUNT / 10);
-      connection.batches().close();
-      connection = createConnection();
-      inFlightCount = 0;
+      reopenConnection();
     }
     assertSavesEveryEvent();
   }
@@ -140,5 +150,55 @@ final class UnknownBatchesQueueTest {
     clusterAnswers = false;
     addEvents(EVENT_COUNT);
     assertSavesEveryEvent();
+  }
+
+  /** The first round waits for {@code outageEventCount} events, and a pause follows it. */
+  @ParameterizedTest
+  @CsvSource({"300, 0", "300, 100", "300, 1000", "600, 100"})
+  void aReconnectionDuringAnOutageLosesNothing(int inheritedCount, int outageEventCount)
+      throws InterruptedException {
+    withholding = true;
+    clusterAnswers = false;
+    addEvents(inheritedCount);
+    reopenConnection();
+    addEvents(outageEventCount);
+    clusterAnswers = true;
+    addEvents(500);
+    assertSavesEveryEvent();
+  }
+
+  @Test
+  void copiesFullInheritedBatchesDuringAnOutage() throws InterruptedException {
+    withholding = true;
+    Deque<PendingEvent> events = new ArrayDeque<>();
+    while (queuedPayloads.size() < MAX_BATCH_COUNT / 5) {
+      while (events.size() < 5_000) {
+        events.add(
+            UnknownRecordsTest.createEvent("M" + addedCount++).toBackfill(new Delivery(() -> {})));
+      }
+      queuedPayloads.add(
+          codec.encodeBatch(
+              queuedPayloads.size(), new ReceiptProof(0), events, connection.maxBatchBytes()));
+    }
+    addedCount -= events.size();
+    acknowledgedCount = addedCount;
+    clusterAnswers = false;
+    addEvents(300);
+    assertSavesEveryEvent();
+  }
+
+  /** An expected failure: one transfer that exceeds the reserve leaves no room for a round. */
+  @Test
+  void losesATransferThatExceedsTheReserveAfterAReconnection() throws InterruptedException {
+    withholding = true;
+    addEvents(300);
+    reopenConnection();
+    for (int count = 0; count < 500_000; count++) {
+      batches
+          .createListener(topologyRevision)
+          .accept(UnknownRecordsTest.createEvent("N" + count).toBackfill(new Delivery(() -> {})));
+    }
+    runSteps(200);
+    assertThat(losses).anyMatch(cause -> cause.startsWith("the broker has not stored"));
   }
 }
