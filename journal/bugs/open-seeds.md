@@ -120,3 +120,13 @@ Each was replayed on its own commit, those of `rolled-back-commands` with the ow
 | 81743ed9, `rolled-back-commands` 31005141 | A meter of site a is unreachable during a cut between sites | Gateways in two sites shared a feed name. The local one restarted, and the meter was in probation, so its readings joined no instance. The remote instance adopted it, because only that one had confirmed for 6 s, and the cut then made it lost | Open: an owner does not know an instance's site. The meter is flagged, and the next current reading ends that. Expected failure in `FeedInstanceTest` |
 
 Waiting for a restarted instance before an adoption was rejected for the last one. It lengthens the time in which an outage is hidden, and a remote instance would still adopt from a gateway that does not return.
+
+## After the fixes to old clusters
+
+On 6aab210c, 100 seeds from 52000 ran all twelve workloads, and 3,100 more ran `retention`: 600 from 53000 and 2,500 from 54000. Five runs failed, all of `retention`.
+On 1b2cef7d, before these fixes, 4,500 seeds of it from 52000 had one failure of the first kind and none of the second, so **the hang is probably new**.
+
+| Seeds | How it shows | Cause | State |
+|---|---|---|---|
+| 53372, 55598, 56432 | `READING_NOT_STORED` after the lost segments have been returned | The first page lacks those segments, and says so in `retained_from_unix_ms`. They are found before the last page, and `ReadBackChecker` keeps only that page's value. The workload's wait for them passes while a restart leaves the partition without an owner | Open in the workload |
+| 52050, 56334 | `NO_RESULT`: a reading has no result 90 s after the last fault | Not traced. 52050 has moves and short retentions, and logged events that wait for missing history. In 56334 the look-ups take 3 to 14 s to the end. 56334 and 54565 already fail that check on b1fb6c02, which precedes `SlowClocks` and the verdict for a reboot in a lost range | Open, no test |

@@ -15,3 +15,6 @@ A restart needs no memory of that, since a new instance confirms only what it ha
 **Not covered.** A key that is not the meter's, such as a random one, cannot be told from a gateway's id.
 
 **Tests.** `KafkaLagMonitorTest.waitsForEveryPartitionAfterARecordWithoutAKey`, and `connectors/kafka_unkeyed_records_stay_fresh.py` on real processes.
+
+**What it undoes.** The reproduction of sources that wait for an unreachable site after new `--partitions` chooses its partitions without a key, and fails again since this fix: 0 of 20 reads are fresh. With a key, 20 of 20 are.
+The fix stays, because the manual has always required keys there, and a wrongly fresh value is worse than a stale one. Waiting only if some meter has a report interval would restore that case, but a source does not know the intervals.
