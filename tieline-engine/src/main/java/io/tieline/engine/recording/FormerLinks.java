@@ -2,7 +2,10 @@ package io.tieline.engine.recording;
 
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -47,16 +50,16 @@ public final class FormerLinks {
   /**
    * A view or remote input that a change has taken from this partition. Only its owner knows that
    * it was removed, and only the partitions that linked it know its parents. Their records have the
-   * same {@code topologyVersion}.
+   * same {@code topologyVersion}. No event of a removed view is recorded after {@code unixMs}.
    */
   public record DepartedView(
       long key, long topologyVersion, boolean removed, List<Long> parentKeys, long unixMs) {
-    WireWriter write(WireWriter output) {
+    public WireWriter write(WireWriter output) {
       output.writeLong(key).writeVarLong(topologyVersion).writeBoolean(removed);
       return output.writeList(parentKeys, WireWriter::writeLong).writeVarLong(unixMs);
     }
 
-    static DepartedView read(WireReader input) {
+    public static DepartedView read(WireReader input) {
       return new DepartedView(
           input.readLong(),
           input.readVarLong(),
@@ -66,16 +69,39 @@ public final class FormerLinks {
     }
   }
 
+  /**
+   * The sources that one change has removed. None of their events is recorded after {@code unixMs}.
+   *
+   * @param movedSources the last records of those that have had other parents
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record SourceRemoval(long unixMs, long[] keys, List<MovedSource> movedSources) {
+    static void write(WireWriter output, SourceRemoval removal) {
+      output.writeVarLong(removal.unixMs).writeVarLong(removal.keys.length);
+      output.writeLongs(removal.keys, 0, removal.keys.length);
+      output.writeList(removal.movedSources, FormerLinks::writeSource);
+    }
+
+    static SourceRemoval read(WireReader input) {
+      long unixMs = input.readVarLong();
+      long[] keys = new long[input.readCount()];
+      input.readLongs(keys, 0, keys.length);
+      return new SourceRemoval(unixMs, keys, input.readList(FormerLinks::readSource));
+    }
+  }
+
   /** Any thread may read it. */
-  public record Snapshot(List<MovedSource> sources, List<DepartedView> views) {}
+  public record Snapshot(
+      List<MovedSource> sources, List<DepartedView> views, List<SourceRemoval> removals) {}
 
   private final SortedMap<Long, MovedSource> sources = new TreeMap<>();
-  private final SortedMap<Long, DepartedView> views = new TreeMap<>();
+  private final List<DepartedView> views = new ArrayList<>();
+  private final List<SourceRemoval> removals = new ArrayList<>();
   private @Nullable Snapshot snapshot;
 
   public Snapshot getSnapshot() {
     if (snapshot == null) {
-      snapshot = new Snapshot(List.copyOf(sources.values()), List.copyOf(views.values()));
+      snapshot = new Snapshot(List.copyOf(sources.values()), List.copyOf(views), List.copyOf(removals));
     }
     return snapshot;
   }
@@ -93,31 +119,51 @@ public final class FormerLinks {
     }
   }
 
-  public void putView(DepartedView view) {
-    views.put(view.key(), view);
+  public void addView(DepartedView view) {
+    views.add(view);
     snapshot = null;
   }
 
-  public void removeActor(long key) {
-    if (sources.remove(key) != null || views.remove(key) != null) {
+  /** Call this before {@link #removeSource}, for the sources that leave the topology. */
+  public void addRemoval(long[] keys, long unixMs) {
+    if (keys.length > 0) {
+      List<MovedSource> movedSources =
+          Arrays.stream(keys).mapToObj(sources::get).filter(Objects::nonNull).toList();
+      removals.add(new SourceRemoval(unixMs, keys, movedSources));
+      snapshot = null;
+    }
+  }
+
+  void removeSource(long key) {
+    if (sources.remove(key) != null) {
       snapshot = null;
     }
   }
 
   public void removeExpiredLinks(long nowMs) {
     sources.values().removeIf(source -> source.unixMs() < nowMs - RETENTION_MS);
-    views.values().removeIf(view -> view.unixMs() < nowMs - RETENTION_MS);
+    views.removeIf(view -> view.unixMs() < nowMs - RETENTION_MS);
+    removals.removeIf(removal -> removal.unixMs() < nowMs - RETENTION_MS);
     snapshot = null;
   }
 
   void writeSnapshot(WireWriter output) {
-    output.writeList(
-        sources.values(), (writer, source) -> source.write(writer.writeLong(source.key())));
-    output.writeList(views.values(), (writer, view) -> view.write(writer));
+    output.writeList(sources.values(), FormerLinks::writeSource);
+    output.writeList(views, (writer, view) -> view.write(writer));
+    output.writeList(removals, SourceRemoval::write);
   }
 
   void restoreSnapshot(WireReader input) {
-    input.readList(reader -> MovedSource.read(reader.readLong(), reader)).forEach(this::putSource);
-    input.readList(DepartedView::read).forEach(this::putView);
+    input.readList(FormerLinks::readSource).forEach(this::putSource);
+    views.addAll(input.readList(DepartedView::read));
+    removals.addAll(input.readList(SourceRemoval::read));
+  }
+
+  private static void writeSource(WireWriter output, MovedSource source) {
+    source.write(output.writeLong(source.key()));
+  }
+
+  private static MovedSource readSource(WireReader input) {
+    return MovedSource.read(input.readLong(), input);
   }
 }

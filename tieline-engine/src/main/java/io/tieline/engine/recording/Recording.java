@@ -323,10 +323,15 @@ public final class Recording {
     batch.addEvent(transition.name(), suffix, actor, parent, unixMs, period, transition.value());
   }
 
+  /** Returns the recorded time of an event that is appended at {@code nowMs}. */
+  public long computeRecordedMs(long nowMs) {
+    return Math.max(lastRecordedMs, nowMs);
+  }
+
   /** Appends the collected events. The recorded time never falls, so the rows are in order. */
   private void flushEvents(long nowMs) {
     if (batch.getCount() > 0) {
-      lastRecordedMs = Math.max(lastRecordedMs, nowMs);
+      lastRecordedMs = computeRecordedMs(nowMs);
       events.appendBatch(batch.getCount(), lastRecordedMs, batch.takeBytes(lineage));
     }
   }
@@ -445,7 +450,7 @@ public final class Recording {
     sourcePeriods.values().forEach(periods -> periods.removeSource(handle, 0));
     feedLosses.setLoss(handle, 0, 0);
     importFreeze(handle, state);
-    formerLinks.removeActor(key);
+    formerLinks.removeSource(key);
     boolean changesParent = false;
     for (WireReader input = new WireReader(state); input.hasRemaining(); ) {
       String name = input.readString();

@@ -1,121 +1,170 @@
 package io.tieline.engine.timeline;
 
-import io.tieline.engine.partition.state.ViewTable;
-import io.tieline.engine.recording.EventRows;
 import io.tieline.engine.recording.FormerLinks;
 import io.tieline.engine.recording.FormerLinks.DepartedView;
 import io.tieline.engine.recording.FormerLinks.MovedSource;
+import io.tieline.engine.recording.FormerLinks.SourceRemoval;
+import io.tieline.engine.timeline.Scope.Incarnation;
+import io.tieline.engine.timeline.Scope.Membership;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
 /**
- * Completes a scope of present views with the owners' {@link FormerLinks}. A removed view stays
- * below its last parents until its id is used again, and all events of a source belong to its
- * present parent.
+ * Completes a scope of present views with the owners' {@link FormerLinks}. Each actor's events
+ * belong to its last parents: the present ones, or those at its removal. An actor whose id is used
+ * again is another {@link Incarnation}, except for the root of the scope, which has all of its id.
  */
 final class FormerLinkRead {
   static final OwnerCalls.Method METHOD =
-      new OwnerCalls.Method(
-          "partition.former-links", false, (recording, scope, _) -> startRead(recording, scope));
+      createMethod("partition.former-links", FormerLinkRead::writeLinks);
 
-  /** Lists the keys of the scope whose views the partition owns. */
-  static final OwnerCalls.Method PRESENCE_METHOD =
-      new OwnerCalls.Method(
-          "partition.present-views",
-          false,
-          (recording, scope, _) ->
-              CompletableFuture.completedFuture(
-                  writePresentKeys(recording.graph().getViews(), scope)));
+  /** Lists the removals of the sources that the scope names. */
+  static final OwnerCalls.Method REMOVAL_METHOD =
+      createMethod("partition.removed-sources", FormerLinkRead::writeSourceRemovals);
+
+  /** Runs outside the loop. */
+  private interface ReplyWriter {
+    void writeReply(FormerLinks.Snapshot links, Scope scope, WireWriter reply);
+  }
 
   /** A view's departure from some partition, in one change of a site. */
   private record Departure(int siteIndex, long key, long topologyVersion) {}
 
-  private final Set<Departure> removals = new HashSet<>();
-  private final Set<Departure> departuresFromScope = new HashSet<>();
-  private final List<Long> sourceKeys = new ArrayList<>();
+  private record Removal(Departure departure, long endMs) {}
 
-  private FormerLinkRead() {}
+  private final OwnerCalls calls;
+  private final ClusterMap map;
+  private final Scope presentViews;
+  private final long rootKey;
+  private final Map<Long, Set<Removal>> removalsByKey = new HashMap<>();
+  private final Map<Departure, Set<Long>> parentKeys = new HashMap<>();
+  private final Set<Removal> includedRemovals = new HashSet<>();
+  private final Set<Integer> partitionsWithRemovedSources = new HashSet<>();
+
+  // The moved sources, by the replies of the last round.
+  private final List<Long> sourceKeys = new ArrayList<>();
+  private final List<Incarnation> removedSources = new ArrayList<>();
+
+  FormerLinkRead(OwnerCalls calls, ClusterMap map, Scope presentViews, long rootKey) {
+    this.calls = calls;
+    this.map = map;
+    this.presentViews = presentViews;
+    this.rootKey = rootKey;
+  }
+
+  CompletableFuture<Scope> completeScope() {
+    return runRound(presentViews);
+  }
 
   /** It asks again while removed views are found, because those may have had further actors. */
-  static CompletableFuture<Scope> completeScope(OwnerCalls calls, ClusterMap map, Scope views) {
-    FormerLinkRead read = new FormerLinkRead();
+  private CompletableFuture<Scope> runRound(Scope views) {
+    sourceKeys.clear();
+    removedSources.clear();
     return calls
-        .callOwners(map, METHOD, views, 0, _ -> new WireWriter(), read::addReply)
+        .callOwners(map, METHOD, views, 0, _ -> new WireWriter(), this::addReply)
         .thenCompose(unreachableSites -> {
-          return removePresentViews(calls, map, read.listRemovedKeys(), unreachableSites)
-              .thenCompose(removed -> {
-                Scope scope = new Scope(views.keys(), views.digest(), removed.unreachableSites());
-                return removed.keys().length == 0
-                    ? CompletableFuture.completedFuture(
-                        scope.addKeys(read.sourceKeys.stream().mapToLong(Long::longValue)))
-                    : completeScope(calls, map, scope.addKeys(Arrays.stream(removed.keys())));
-              });
+          Scope found =
+              presentViews
+                  .withUnreachableSites(unreachableSites)
+                  .addActors(LongStream.empty(), listRemovedViews());
+          return found.digest() == views.digest() ? addSources(found) : runRound(found);
         });
   }
 
-  /** Returns the views whose last removal took them from the scope. */
-  private Set<Long> listRemovedKeys() {
-    Map<Long, Long> lastVersions =
-        removals.stream()
-            .collect(Collectors.toMap(Departure::key, Departure::topologyVersion, Math::max));
-    return removals.stream()
-        .filter(departuresFromScope::contains)
-        .filter(
-            removal -> lastVersions.getOrDefault(removal.key(), 0L) == removal.topologyVersion())
-        .map(Departure::key)
-        .collect(Collectors.toCollection(HashSet::new));
+  private void addReply(int partitionId, WireReader reply) {
+    for (DepartedView view : reply.readList(DepartedView::read)) {
+      Departure departure =
+          new Departure(
+              PartitionInfo.getSiteIndex(partitionId), view.key(), view.topologyVersion());
+      parentKeys.computeIfAbsent(departure, _ -> new HashSet<>()).addAll(view.parentKeys());
+      if (view.removed() && view.key() != rootKey) {
+        removalsByKey
+            .computeIfAbsent(view.key(), _ -> new HashSet<>())
+            .add(new Removal(departure, view.unixMs()));
+      }
+    }
+    sourceKeys.addAll(reply.readList(WireReader::readLong));
+    removedSources.addAll(reply.readList(Incarnation::read));
+    if (reply.readBoolean()) {
+      partitionsWithRemovedSources.add(partitionId);
+    }
   }
 
-  /** A partition keeps the record of a removal, although another one may have added that id. */
-  private static CompletableFuture<Scope> removePresentViews(
-      OwnerCalls calls, ClusterMap map, Set<Long> keys, List<String> unreachableSites) {
-    Scope candidates = Scope.create(keys.stream().mapToLong(Long::longValue), unreachableSites);
-    if (keys.isEmpty()) {
-      return CompletableFuture.completedFuture(candidates);
+  /** Includes further removed views, and lists the incarnations of each id that has a member. */
+  private List<Incarnation> listRemovedViews() {
+    includedRemovals.addAll(
+        removalsByKey.values().stream()
+            .flatMap(Set::stream)
+            .filter(removal -> hasIncludedParent(removal.departure()))
+            .toList());
+    List<Incarnation> views = new ArrayList<>();
+    removalsByKey.forEach((key, removals) -> {
+      if (presentViews.containsKey(key) || removals.stream().anyMatch(includedRemovals::contains)) {
+        for (Removal removal : removals) {
+          boolean included = includedRemovals.contains(removal);
+          views.add(
+              new Incarnation(
+                  key, removal.endMs(), included ? Membership.INCLUDED : Membership.BY_PARENT));
+        }
+      }
+    });
+    return views;
+  }
+
+  /** It compares versions, because the partitions apply one change at different times. */
+  private boolean hasIncludedParent(Departure child) {
+    return parentKeys.getOrDefault(child, Set.of()).stream()
+        .anyMatch(key ->
+            removalsByKey.getOrDefault(key, Set.of()).stream()
+                .filter(parent -> parent.departure().topologyVersion() >= child.topologyVersion())
+                .min(Comparator.comparingLong(Removal::endMs))
+                .map(includedRemovals::contains)
+                .orElse(presentViews.containsKey(key)));
+  }
+
+  /** A moved source has no events from before an earlier removal of its id, in any partition. */
+  private CompletableFuture<Scope> addSources(Scope views) {
+    Scope scope =
+        views.addActors(
+            sourceKeys.stream().mapToLong(Long::longValue),
+            removedSources.stream().filter(source -> source.key() != rootKey).toList());
+    if (scope.digest() == views.digest()) {
+      return CompletableFuture.completedFuture(scope);
     }
+    List<Incarnation> predecessors = new ArrayList<>();
     return calls
         .callOwners(
             map,
-            PRESENCE_METHOD,
-            candidates,
+            REMOVAL_METHOD,
+            scope,
             0,
-            _ -> new WireWriter(),
-            (_, reply) -> reply.readList(WireReader::readLong).forEach(keys::remove))
-        .thenApply(sites -> Scope.create(keys.stream().mapToLong(Long::longValue), sites));
+            id -> partitionsWithRemovedSources.contains(id) ? new WireWriter() : null,
+            (_, reply) -> predecessors.addAll(reply.readList(Incarnation::read)))
+        .thenApply(unreachableSites -> {
+          predecessors.removeIf(source -> source.key() == rootKey);
+          return scope
+              .withUnreachableSites(unreachableSites)
+              .addActors(LongStream.empty(), predecessors);
+        });
   }
 
-  private static WireWriter writePresentKeys(ViewTable views, Scope scope) {
-    List<Long> keys =
-        Arrays.stream(views.getOrder())
-            .mapToObj(views::getNode)
-            .filter(node -> !node.isRemote())
-            .map(node -> EventRows.computeKey(node.address().toString()))
-            .filter(scope::containsKey)
-            .toList();
-    return new WireWriter().writeList(keys, WireWriter::writeLong);
+  private static OwnerCalls.Method createMethod(String name, ReplyWriter writer) {
+    return new OwnerCalls.Method(name, false, (owner, scope, _) -> startRead(owner, scope, writer));
   }
 
-  private void addReply(int partitionId, WireReader reply) {
-    int siteIndex = PartitionInfo.getSiteIndex(partitionId);
-    for (Set<Departure> departures : List.of(removals, departuresFromScope)) {
-      departures.addAll(
-          reply.readList(input -> new Departure(siteIndex, input.readLong(), input.readVarLong())));
-    }
-    sourceKeys.addAll(reply.readList(WireReader::readLong));
-  }
-
-  private static CompletableFuture<WireWriter> startRead(OwnedRecording recording, Scope scope) {
+  private static CompletableFuture<WireWriter> startRead(
+      OwnedRecording recording, Scope scope, ReplyWriter writer) {
     FormerLinks.Snapshot links = recording.graph().getRecording().getFormerLinks().getSnapshot();
     WireWriter reply = new WireWriter();
     CompletableFuture<WireWriter> result = new CompletableFuture<>();
@@ -123,33 +172,68 @@ final class FormerLinkRead {
         .queue()
         .runFirstJob(
             _ -> {
-              writeReply(links, scope, reply);
+              writer.writeReply(links, scope, reply);
               return true;
             },
             _ -> result.complete(reply));
     return result;
   }
 
-  private static void writeReply(FormerLinks.Snapshot links, Scope scope, WireWriter reply) {
-    List<DepartedView> views =
-        links.views().stream().filter(view -> !scope.containsKey(view.key())).toList();
-    writeViews(reply, views.stream().filter(DepartedView::removed));
-    writeViews(
-        reply,
-        views.stream().filter(view -> view.parentKeys().stream().anyMatch(scope::containsKey)));
+  private static void writeLinks(FormerLinks.Snapshot links, Scope scope, WireWriter reply) {
+    reply.writeList(
+        links.views().stream()
+            .filter(view ->
+                view.removed() || view.parentKeys().stream().anyMatch(key -> namesKey(scope, key)))
+            .toList(),
+        (writer, view) -> view.write(writer));
     List<Long> keys = new ArrayList<>();
     for (MovedSource source : links.sources()) {
-      boolean inside = scope.containsKey(source.parentKey());
-      if (source.formerParentKeys().stream().anyMatch(key -> scope.containsKey(key) != inside)) {
-        keys.add(inside ? source.key() : ~source.key());
+      boolean included = scope.containsKey(source.parentKey());
+      if (mayDifferFromParents(scope, source, included)) {
+        keys.add(included ? source.key() : ~source.key());
       }
     }
     reply.writeList(keys, WireWriter::writeLong);
+    List<Incarnation> sources = new ArrayList<>();
+    for (SourceRemoval removal : links.removals()) {
+      for (MovedSource source : removal.movedSources()) {
+        boolean included = scope.containsView(source.parentKey(), removal.unixMs());
+        if (mayDifferFromParents(scope, source, included)) {
+          sources.add(
+              new Incarnation(
+                  source.key(),
+                  removal.unixMs(),
+                  included ? Membership.INCLUDED : Membership.EXCLUDED));
+        }
+      }
+    }
+    reply.writeList(sources, Incarnation::write).writeBoolean(!links.removals().isEmpty());
   }
 
-  private static void writeViews(WireWriter reply, Stream<DepartedView> views) {
-    reply.writeList(
-        views.toList(),
-        (writer, view) -> writer.writeLong(view.key()).writeVarLong(view.topologyVersion()));
+  private static boolean namesKey(Scope scope, long key) {
+    return scope.containsKey(key) || scope.hasIncarnation(key);
+  }
+
+  /** Returns whether the parent in some event of the source may contradict {@code included}. */
+  private static boolean mayDifferFromParents(Scope scope, MovedSource source, boolean included) {
+    return scope.hasIncarnation(source.parentKey())
+        || source.formerParentKeys().stream()
+            .anyMatch(key -> scope.containsKey(key) != included || scope.hasIncarnation(key));
+  }
+
+  /** It omits the excluded incarnations, which the union with its reply would replace. */
+  private static void writeSourceRemovals(
+      FormerLinks.Snapshot links, Scope scope, WireWriter reply) {
+    Set<Incarnation> listed = new HashSet<>(scope.incarnations());
+    List<Incarnation> sources = new ArrayList<>();
+    for (SourceRemoval removal : links.removals()) {
+      for (long key : removal.keys()) {
+        if ((namesKey(scope, key) || scope.containsKey(~key))
+            && !listed.contains(new Incarnation(key, removal.unixMs(), Membership.EXCLUDED))) {
+          sources.add(new Incarnation(key, removal.unixMs(), Membership.BY_PARENT));
+        }
+      }
+    }
+    reply.writeList(sources, Incarnation::write);
   }
 }

@@ -130,7 +130,7 @@ final class OwnerCalls {
     Set<String> unreachableSites = new TreeSet<>(scope.unreachableSites());
     List<String> refusals = new ArrayList<>();
     boolean includesKeys =
-        scope.keys().length <= MAX_INLINE_KEY_COUNT || sentDigests.add(scope.digest());
+        scope.getEntryCount() <= MAX_INLINE_KEY_COUNT || sentDigests.add(scope.digest());
     if (sentDigests.size() > MAX_CACHED_SCOPE_COUNT) {
       sentDigests.removeFirst();
     }
@@ -226,7 +226,7 @@ final class OwnerCalls {
     WireWriter request =
         new WireWriter().writeVarLong(id).writeLong(scope.digest()).writeBoolean(complete);
     if (complete) {
-      request.writeVarLong(scope.keys().length).writeLongs(scope.keys(), 0, scope.keys().length);
+      scope.write(request);
     }
     return request.writeRaw(body.toBuffer());
   }
@@ -287,10 +287,8 @@ final class OwnerCalls {
   }
 
   private Scope readScope(long digest, WireReader request) {
-    long[] keys = new long[request.readCount()];
-    request.readLongs(keys, 0, keys.length);
-    Scope scope = new Scope(keys, digest, List.of());
-    if (keys.length > MAX_INLINE_KEY_COUNT) {
+    Scope scope = Scope.read(digest, request);
+    if (scope.getEntryCount() > MAX_INLINE_KEY_COUNT) {
       scopesByDigest.putLast(digest, scope);
       if (scopesByDigest.size() > MAX_CACHED_SCOPE_COUNT) {
         scopesByDigest.pollFirstEntry();

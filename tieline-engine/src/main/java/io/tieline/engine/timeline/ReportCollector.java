@@ -98,7 +98,7 @@ final class ReportCollector {
             throw new AdminException(
                 "a topology change is applied in only some partitions, so the report could count its sources twice or not at all");
           } else {
-            finishRound(new Scope(scope.keys(), scope.digest(), unreachableSites));
+            finishRound(scope.withUnreachableSites(unreachableSites));
           }
         })
         .exceptionally(failure -> {

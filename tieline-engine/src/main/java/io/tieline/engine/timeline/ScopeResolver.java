@@ -7,7 +7,6 @@ import io.tieline.engine.query.QueryService;
 import io.tieline.engine.recording.EventRows;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.runtime.EventLoop;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -63,11 +62,11 @@ final class ScopeResolver {
         result::complete,
         failure -> result.completeExceptionally(new ActorLookupException(address, failure)));
     return result.thenCompose(page -> {
-      LongStream keys =
-          LongStream.concat(
-              page.streamViewKeys(), LongStream.of(EventRows.computeKey(address.toString())));
-      return FormerLinkRead.completeScope(
-              calls, map, Scope.create(keys, page.listUnreachableSites(map)))
+      long rootKey = EventRows.computeKey(address.toString());
+      LongStream keys = LongStream.concat(page.streamViewKeys(), LongStream.of(rootKey));
+      return new FormerLinkRead(
+              calls, map, Scope.create(keys, page.listUnreachableSites(map)), rootKey)
+          .completeScope()
           .thenApply(scope -> cacheScopes(map, address, scope, page.isTopologyChanging()));
     });
   }
@@ -77,7 +76,7 @@ final class ScopeResolver {
     // A walk can miss a view that is moving, whose events a cursor would then pass.
     Scope scope =
         former != null && changing
-            ? found.addKeys(Arrays.stream(former.scopes().reachable().keys()))
+            ? found.addScope(former.scopes().reachable())
             : found;
     boolean complete = !changing && scope.unreachableSites().isEmpty();
     Scopes scopes =
@@ -85,7 +84,7 @@ final class ScopeResolver {
             scope,
             former == null || complete
                 ? scope
-                : scope.addKeys(Arrays.stream(former.scopes().followed().keys())),
+                : scope.addScope(former.scopes().followed()),
             changing);
     entries.put(
         address,

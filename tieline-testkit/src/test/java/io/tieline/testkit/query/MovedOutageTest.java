@@ -74,10 +74,56 @@ class MovedOutageTest {
     fixture.grid.placeTransformer("T2", "S2", "a");
     fixture.grid.placeMeter("M30", "T2");
     fixture.grid.applyTopology();
-    List<Long> counts = countInterruptions(fixture, "substation/S1", "substation/S2");
+    assertThat(countInterruptions(fixture, "substation/S1", "substation/S2"))
+        .containsExactly(1L, 0L);
 
-    KnownIssue.expectFailure(
-        "interruptions", () -> assertThat(counts).as("interruptions").containsExactly(1L, 0L));
+    interruptSupply(fixture, List.of("M30"));
+    assertThat(countInterruptions(fixture, "substation/S1", "substation/S2", "transformer/T2"))
+        .containsExactly(1L, 1L, 2L);
+    assertThat(fixture.grid.listEvents("substation/S1", "outage_end"))
+        .map(RecordedEvent::view)
+        .containsExactly("meter/M20", "transformer/T2");
+    assertThat(fixture.grid.listEvents("substation/S2", "outage_end"))
+        .map(RecordedEvent::view)
+        .containsExactly("meter/M30", "transformer/T2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedMetersOutagesStayWithItsLastParent(boolean hasSmallPartitions) {
+    OutageFixture fixture = createFixture(hasSmallPartitions);
+    interruptSupply(fixture, List.of("M11"));
+    fixture.grid.placeMeter("M11", "T3");
+    fixture.grid.applyTopology();
+    fixture.grid.removeMeter("M11");
+    fixture.grid.applyTopology();
+
+    assertThat(countInterruptions(fixture, "substation/S1", "substation/S2", "transformer/T3"))
+        .containsExactly(0L, 1L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMeterThatIsAddedAgainMovesOnlyItsOwnOutages(boolean hasSmallPartitions) {
+    OutageFixture fixture = createFixture(hasSmallPartitions);
+    interruptSupply(fixture, List.of("M11"));
+    fixture.grid.removeMeter("M11");
+    fixture.grid.applyTopology();
+    fixture.grid.placeMeter("M11", "T1");
+    fixture.grid.applyTopology();
+    fixture.grid.runForMs(1_000);
+    interruptSupply(fixture, List.of("M11"));
+    interruptSupply(fixture, List.of("M11"));
+    fixture.grid.placeMeter("M11", "T3");
+    fixture.grid.applyTopology();
+    assertThat(countInterruptions(fixture, "substation/S1", "substation/S2"))
+        .containsExactly(1L, 2L);
+    assertThat(fixture.listOutageEvents("meter/M11")).hasSize(6);
+
+    fixture.grid.removeMeter("M11");
+    fixture.grid.applyTopology();
+    assertThat(countInterruptions(fixture, "substation/S1", "substation/S2"))
+        .containsExactly(1L, 2L);
   }
 
   @Test

@@ -157,6 +157,7 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     if (keepsFormerLinks()) {
       recording.getFormerLinks().removeExpiredLinks(graph.getWallClockMs());
       edit.views().forEach(this::recordRelinkedSources);
+      recordRemovedSources(edit, endedActors);
       if (!edit.inPlace() || !edit.keepsLinks()) {
         recordDepartedViews(edit, topologyVersion, siteLinks, endedActors);
       }
@@ -176,6 +177,21 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
     value.put("arrived_count", (long) edit.arrivals().size());
     value.put("departed_count", (long) edit.departures().size());
     recording.appendEvent(EventRows.TOPOLOGY_CHANGE_TYPE, null, graph.getWallClockMs(), value);
+  }
+
+  private void recordRemovedSources(PartitionEdit edit, Set<ActorAddress> removedActors) {
+    long[] keys =
+        edit.departures().stream()
+            .map(Move::address)
+            .filter(actor ->
+                removedActors.contains(actor) && isSource(actor) && graph.findHandle(actor) >= 0)
+            .mapToLong(RecordedActors::computeKey)
+            .toArray();
+    graph.getRecording().getFormerLinks().addRemoval(keys, computeEditRecordedMs());
+  }
+
+  private long computeEditRecordedMs() {
+    return graph.getRecording().computeRecordedMs(graph.getWallClockMs());
   }
 
   private void recordRelinkedSources(ViewEntry entry) {
@@ -207,11 +223,8 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
       Set<ActorAddress> removedActors) {
     FormerLinks links = graph.getRecording().getFormerLinks();
     ViewTable views = graph.getViews();
-    Set<ActorAddress> keptViews = new HashSet<>();
-    for (ViewEntry entry : edit.views()) {
-      keptViews.add(entry.address());
-      links.removeActor(computeKey(entry.address()));
-    }
+    Set<ActorAddress> keptViews =
+        edit.views().stream().map(ViewEntry::address).collect(Collectors.toSet());
     int[] droppedViews =
         edit.inPlace()
             ? edit.linkChanges().droppedViews().stream().mapToInt(views::findView).toArray()
@@ -232,13 +245,13 @@ public record RecordedActors(ActorGraph graph) implements Recording.Actors {
                     linksByInput.getOrDefault(address, List.of()).stream().map(SiteLink::parent))
                 .map(RecordedActors::computeKey)
                 .toList();
-        links.putView(
+        links.addView(
             new DepartedView(
                 computeKey(address),
                 topologyVersion,
                 !node.isRemote(),
                 parentKeys,
-                graph.getWallClockMs()));
+                computeEditRecordedMs()));
       }
     }
   }

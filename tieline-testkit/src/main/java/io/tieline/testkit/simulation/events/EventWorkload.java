@@ -9,10 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Meters lose and regain their supply, while feeds lag, owners fail and meters change their
- * parents.
+ * parents. At the end, meters are removed and the ids of removed transformers are used again.
  */
 public final class EventWorkload {
   private static final long NS_PER_MS = 1_000_000;
@@ -63,7 +64,10 @@ public final class EventWorkload {
   }
 
   private String addTransformer() {
-    String id = "T" + nextTransformer++;
+    return placeTransformer("T" + nextTransformer++);
+  }
+
+  private String placeTransformer(String id) {
     grid.placeTransformer(id, "S" + random.nextInt(2), pickElement(cluster.listSites()));
     return id;
   }
@@ -90,6 +94,41 @@ public final class EventWorkload {
     meters.stream().filter(OutageMeter::isDark).forEach(OutageMeter::toggleSupply);
     grid.runForMs(15_000);
     new OutageOracle(grid, meters).checkRecord();
+    for (int remaining = 2; remaining > 0; remaining--) {
+      removeMeters();
+      reuseTransformerId();
+    }
+    grid.runForMs(1_000);
+    new OutageOracle(grid, meters).checkRecord();
+  }
+
+  /** Removes some or all meters of a transformer, unless it is the only one. */
+  private void removeMeters() {
+    List<String> ids = grid.listMeters(pickElement(grid.listTransformers()));
+    boolean removesAll = random.nextBoolean() && grid.listTransformers().size() > 1;
+    for (OutageMeter meter : meters) {
+      int index = ids.indexOf(meter.id);
+      if (index >= 0 && (removesAll || (index > 0 && random.nextBoolean()))) {
+        meter.lastAncestors = grid.listAncestors(meter.id);
+        grid.removeMeter(meter.id);
+      }
+    }
+    grid.applyTopology();
+  }
+
+  /** Moves a meter to a new transformer that has the id of a removed one, if there is any. */
+  private void reuseTransformerId() {
+    List<String> presentIds = grid.listTransformers();
+    List<String> removedIds =
+        IntStream.range(0, nextTransformer)
+            .mapToObj(number -> "T" + number)
+            .filter(id -> !presentIds.contains(id))
+            .toList();
+    if (!removedIds.isEmpty()) {
+      String id = placeTransformer(pickElement(removedIds));
+      grid.placeMeter(pickElement(grid.listMeters(pickElement(presentIds))), id);
+      grid.applyTopology();
+    }
   }
 
   /** Most outages and their intervals last from 3 ms to 20 s. */

@@ -35,6 +35,9 @@ final class OutageMeter {
   /** The start and the end of each outage, in turn. */
   final List<Long> changeTimesMs = new ArrayList<>();
 
+  /** Its transformer, substation and region at its removal; empty while it exists. */
+  List<String> lastAncestors = List.of();
+
   private final SimulatedWorld world;
   private final QueuedGateway gateway;
   private long lastReadingMs;
@@ -46,6 +49,10 @@ final class OutageMeter {
     this.kind = kind;
     this.gateway = gateway;
     reportPeriodically();
+  }
+
+  boolean isRemoved() {
+    return !lastAncestors.isEmpty();
   }
 
   boolean isDark() {

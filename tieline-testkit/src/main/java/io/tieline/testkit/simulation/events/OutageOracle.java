@@ -32,9 +32,11 @@ record OutageOracle(OutageGrid grid, List<OutageMeter> meters) {
           events.stream()
               .mapToLong(event -> getValue(event, "duration_ms") - getValue(event, "unknown_ms"))
               .sum());
-      grid.listAncestors(meter.id)
+      (meter.isRemoved() ? meter.lastAncestors : grid.listAncestors(meter.id))
           .forEach(view -> metersByView.computeIfAbsent(view, _ -> new ArrayList<>()).add(meter));
     }
+    // A view without meters does not exist.
+    metersByView.values().removeIf(below -> below.stream().allMatch(OutageMeter::isRemoved));
     metersByView.forEach((view, below) -> checkReport(view, below, knownTimesMs));
   }
 
@@ -83,7 +85,7 @@ record OutageOracle(OutageGrid grid, List<OutageMeter> meters) {
             report.sustainedMs);
     List<Long> expected =
         List.of(
-            (long) below.size(),
+            below.stream().filter(meter -> !meter.isRemoved()).count(),
             below.stream().mapToLong(meter -> meter.changeTimesMs.size() / 2).sum(),
             below.stream().mapToLong(meter -> knownTimesMs.getOrDefault(meter.id, 0L)).sum());
     if (!actual.equals(expected)) {
