@@ -44,7 +44,6 @@ From the developers' reading:
 
 Seen once, or read in the code:
 
-- Removing a meter that has moved sends its events back to its first region. A meter that is added again takes its former device's events along when it next moves.
 - A second last gasp, sent as backfill during a move, split one outage in two. So did a resend of a boot-relative reading beside a lost segment, and `acknowledge-loss`.
 - A dark meter that moves to a new transformer can get a later `since_unix_ms`. One restarted gateway was slow to adopt a moved meter.
 - A transformer that moves between two healthy sites during a third site's takeover gets an `unknown` rule state.

@@ -6,12 +6,17 @@
 
 **Cause.** A partition records the parents of a view that it removes, so that the view's events stay below them. Only an edit of that partition that lists the id again cleared the record.
 
-**Fix.** A read that finds removed views asks the owners which of them exist, and omits those. Of several removals of one id, only the last counts.
-Recording every addition was rejected: a grid that is loaded by one `topology apply` would put 40,000 records into every reply.
+**First fix.** A read that found removed views asked the owners which of them exist, and omitted those. Events name their actors by id, so the former transformer's own events, and those of its removed meters, then followed the id.
+A tester of that fix showed on real processes that the former region's indices fall. Others found two more cases: the removal of a moved meter sent its events back to its first region, and a meter that was added again took its former device's events along in its next move.
 
-**Cost.** One more round trip to resolve a `view` that has lost a transformer. The result is cached for 30 s.
+**Fix.** Each removal ends an *incarnation* of its id, at the recorded time of that change. Partitions keep every removal, of views and of sources, and a scope selects each incarnation by its own last parents.
+The `view` of a request keeps all incarnations of its id: a transformer is also removed when its only meter is replaced in two changes.
+Recording every addition was rejected: a grid that is loaded by one `topology apply` would have a record for each actor.
 
-**Open.** Events name their actors by id, so the former transformer's own events, and those of its removed meters, follow the id. A tester of this fix showed that on real processes:
-the former region's indices fall. Before the fix, both regions had those events. A scope would need a range of times for each such key, which was not built.
+**Cost.** 8 bytes for each removed meter, and a record for each departure of a view instead of only its last, both for 401 days. One more round trip to resolve a `view` with moved meters, if any meter was removed. The result is cached for 30 s.
 
-**Test.** `MovedOutageTest.aTransformerWhoseIdIsUsedAgainLeavesItsFormerSubstation`. `aRemovedMetersOutageStaysWhenItsTransformersIdIsUsedAgain` is an expected failure.
+**Limits.** Incarnations are told apart by recorded times. If two sites' clocks differ by more than the time between a removal and the next use of the id, events of that interval can go to the wrong one.
+A reconciliation that repeats a lost removal dates it at the repetition.
+
+**Tests.** In `MovedOutageTest`: `aTransformerWhoseIdIsUsedAgainLeavesItsFormerSubstation`, `aRemovedMetersOutageStaysWhenItsTransformersIdIsUsedAgain`, `aRemovedMetersOutagesStayWithItsLastParent` and `aMeterThatIsAddedAgainMovesOnlyItsOwnOutages`.
+The workload `events` ends with removals and reused ids.

@@ -101,7 +101,8 @@ public final class FormerLinks {
 
   public Snapshot getSnapshot() {
     if (snapshot == null) {
-      snapshot = new Snapshot(List.copyOf(sources.values()), List.copyOf(views), List.copyOf(removals));
+      snapshot =
+          new Snapshot(List.copyOf(sources.values()), List.copyOf(views), List.copyOf(removals));
     }
     return snapshot;
   }

@@ -33,8 +33,8 @@ record Scope(
   }
 
   /**
-   * A removed actor, whose id may be used again. It has the events of {@code key} that were recorded
-   * after the previous incarnation, until {@code endMs} inclusive.
+   * A removed actor, whose id may be used again. It has the events of {@code key} that were
+   * recorded after the previous incarnation, until {@code endMs} inclusive.
    */
   record Incarnation(long key, long endMs, Membership membership) {
     static final Comparator<Incarnation> ORDER =
@@ -43,7 +43,10 @@ record Scope(
             .thenComparing(Incarnation::membership);
 
     static void write(WireWriter output, Incarnation value) {
-      output.writeLong(value.key).writeVarLong(value.endMs).writeVarLong(value.membership.ordinal());
+      output
+          .writeLong(value.key)
+          .writeVarLong(value.endMs)
+          .writeVarLong(value.membership.ordinal());
     }
 
     static Incarnation read(WireReader input) {

@@ -74,17 +74,12 @@ final class ScopeResolver {
   private Scopes cacheScopes(ClusterMap map, ActorAddress address, Scope found, boolean changing) {
     Entry former = entries.remove(address);
     // A walk can miss a view that is moving, whose events a cursor would then pass.
-    Scope scope =
-        former != null && changing
-            ? found.addScope(former.scopes().reachable())
-            : found;
+    Scope scope = former != null && changing ? found.addScope(former.scopes().reachable()) : found;
     boolean complete = !changing && scope.unreachableSites().isEmpty();
     Scopes scopes =
         new Scopes(
             scope,
-            former == null || complete
-                ? scope
-                : scope.addScope(former.scopes().followed()),
+            former == null || complete ? scope : scope.addScope(former.scopes().followed()),
             changing);
     entries.put(
         address,
