@@ -80,9 +80,16 @@ public final class QueryService {
       Consumer<Explanation> onFailure) {
     Execution execution = new Execution(request, TIMEOUT_NS);
     List<PinnedView> localViews = map.listLocalViews(view);
+    Consumer<QueryPage> onWalked =
+        page -> {
+          // An outdated map may lack one of the local views, or a pending relink.
+          page.topologyChanging |=
+              page.coverage.isNewerThan(map) || page.coverage.hasReplyBeforeRelink(map);
+          onPage.accept(page);
+        };
     if (localViews.isEmpty()) {
       partitions.findPartition(
-          view, id -> execution.askViewOwner(map, id, view).thenAccept(onPage), onFailure);
+          view, id -> execution.askViewOwner(map, id, view).thenAccept(onWalked), onFailure);
     } else {
       execution
           .waitForReplies(
@@ -91,11 +98,7 @@ public final class QueryService {
                       execution.askOwner(
                           local.partitionId(), Scope.ACTORS, List.of(local.address())))
                   .toList())
-          .thenAccept(page -> {
-            // An outdated map may lack one of the local views.
-            page.topologyChanging |= page.coverage.isNewerThan(map);
-            onPage.accept(page);
-          });
+          .thenAccept(onWalked);
     }
   }
 

@@ -2,12 +2,20 @@ package io.tieline.testkit.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.engine.node.Node;
+import io.tieline.engine.query.QueryPage;
+import io.tieline.engine.query.QueryRequest;
+import io.tieline.engine.recording.EventRows;
 import io.tieline.engine.timeline.Report;
 import io.tieline.engine.timeline.ReportRequest;
 import io.tieline.engine.timeline.TimelineService;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.event.EventQuery;
 import io.tieline.protocol.event.RecordedEvent;
+import io.tieline.testkit.simulation.events.OutageGrid;
+import io.tieline.testkit.simulation.events.QueuedGateway;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,5 +99,54 @@ class ReadDuringChangeTest {
     List<RecordedEvent> expectedEvents = fixture.grid.listEvents("substation/S1", "outage_start");
     assertThat(expectedEvents).filteredOn(RecordedEvent::view, "meter/M20").hasSize(50);
     assertThat(eventsBySite.values()).containsOnly(expectedEvents);
+  }
+
+  @Test
+  void readsAfterAHealAreFlaggedUntilTheViewsAreRelinked() {
+    OutageFixture spanning =
+        new OutageFixture(
+            List.of("a", "b"),
+            PlacementLimits.DEFAULT,
+            grid -> {
+              for (int number = 4; number <= 6; number++) {
+                grid.placeTransformer("T" + number, number == 4 ? "S1" : "S2", "b");
+                grid.placeMeter("M" + number + "0", "T" + number);
+              }
+            });
+    OutageGrid grid = spanning.grid;
+    EventFollower follower =
+        new EventFollower(spanning.cluster, "a", EventQuery.ALL.withView("substation/S1"));
+    QueuedGateway gateway = new QueuedGateway(spanning.cluster, "b", "remote");
+    spanning.gatewaysByMeter.put("M60", gateway);
+    spanning.restoreSupply("M60");
+    grid.runForMs(2_000);
+    spanning.cluster.getNetwork().isolate("a");
+    grid.placeTransformer("T6", "S1", "b");
+    spanning.cluster.waitForResult(grid.startTopologyChange("b"));
+    spanning.sendLastGasp("M60");
+    grid.runForMs(3_000);
+    spanning.cluster.getNetwork().heal();
+    Node node = spanning.cluster.listNodes("a").getFirst().getNode();
+    List<QueryPage> pages = new ArrayList<>();
+    for (int step = 0; step < 250; step++) {
+      node.getQueryService()
+          .queryView(
+              spanning.cluster.getNewestMap("a"),
+              QueryRequest.VIEW_KEYS,
+              ActorAddress.parse("substation/S1"),
+              pages::add,
+              _ -> {});
+      grid.runForMs(20);
+    }
+
+    long movedKey = EventRows.computeKey("transformer/T6");
+    ClusterMap map = spanning.cluster.getNewestMap("a");
+    assertThat(pages)
+        .filteredOn(page -> !page.isTopologyChanging() && page.listUnreachableSites(map).isEmpty())
+        .isNotEmpty()
+        .allMatch(page -> page.streamViewKeys().anyMatch(key -> key == movedKey));
+    assertThat(grid.listEvents("substation/S1", "outage_start"))
+        .anyMatch(event -> event.view().equals("meter/M60"))
+        .allMatch(event -> follower.gapCount > 0 || follower.events.contains(event));
   }
 }

@@ -2,6 +2,7 @@ package io.tieline.engine.partition.explain;
 
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -79,6 +80,18 @@ public final class PartitionCoverage {
   public boolean isNewerThan(ClusterMap map) {
     return requiredVersions.entrySet().stream()
         .anyMatch(entry -> map.getHomeSite(entry.getKey()).topologyVersion() < entry.getValue());
+  }
+
+  /**
+   * Returns whether a partition has replied whose site was unreachable during another site's
+   * change, and has yet to relink its views.
+   */
+  public boolean hasReplyBeforeRelink(ClusterMap map) {
+    return map.getSites().stream()
+        .flatMap(site -> site.summary().skippedSites().stream())
+        .anyMatch(skippedIndex ->
+            repliedVersions.keySet().stream()
+                .anyMatch(id -> PartitionInfo.getSiteIndex(id) == skippedIndex));
   }
 
   public WireWriter write(WireWriter output) {

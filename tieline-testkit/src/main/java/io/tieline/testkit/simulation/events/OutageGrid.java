@@ -107,8 +107,11 @@ public final class OutageGrid {
   }
 
   public CompletableFuture<?> startTopologyChange() {
+    return startTopologyChange(cluster.listSites().getFirst());
+  }
+
+  public CompletableFuture<?> startTopologyChange(String site) {
     Graph graph = buildGraph();
-    String site = cluster.listSites().getFirst();
     return new TopologyEditor(cluster.createAdminClient(site), cluster.getNewestMap(site), site)
         .applyChange(_ -> true, current -> TopologyPlanner.planChange(current, graph));
   }

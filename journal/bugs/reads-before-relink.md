@@ -1,0 +1,15 @@
+# Reads after a heal used the former links without a flag
+
+**Found by** a tester, a model, with real processes on fd19e1b2.
+
+**How it showed.** During a network partition, site b moved a transformer between two substations that site a owns, and its meters lost supply.
+After the heal, a follower of the new substation in site a got neither their events nor `gap`. For 0.5 to 2 s, `outages` and reports below both substations were wrong, with `topology_changing: false`.
+
+**Cause.** Between the heal and the relink, every site answers and no partition is in a change, so the walk over the former links counted as complete.
+
+**Fix.** `QueryService.queryView` flags a walk that visits a site which another site's change has skipped, or that meets an edit which the node's map lacks.
+Followers and reports take their scope from that walk, so they wait for the relink or report a gap.
+
+**Limit.** A node that has not yet heard of the other side's change cannot flag a view that had no input there. That is also so during the network partition.
+
+**Test.** `ReadDuringChangeTest.readsAfterAHealAreFlaggedUntilTheViewsAreRelinked`.
