@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,10 @@ public final class BackupDirectory implements Backup.Storage {
   private final Path directory;
   private final Set<String> writtenNames = new HashSet<>();
 
-  private BackupDirectory(Path directory) {
+  /** Downloads continue after the failure of their backup, so they can call a closed storage. */
+  private boolean closed;
+
+  BackupDirectory(Path directory) {
     this.directory = directory;
   }
 
@@ -87,6 +91,10 @@ public final class BackupDirectory implements Backup.Storage {
 
   @Override
   public synchronized void writeChunk(String name, int offset, byte[] bytes, boolean last) {
+    if (closed) {
+      throw new UncheckedIOException(
+          "cannot write " + name + " after its backup has ended", new ClosedChannelException());
+    }
     writtenNames.add(name);
     try (FileChannel file = PrivateFiles.openForWriting(directory.resolve(name));
         FileChannel parent = FileChannel.open(directory)) {
@@ -152,8 +160,9 @@ public final class BackupDirectory implements Backup.Storage {
     }
   }
 
-  /** Deletes what failed attempts have written. */
-  private synchronized void deleteOtherFiles() throws IOException {
+  /** Deletes what failed attempts have written, and refuses further writes. */
+  synchronized void deleteOtherFiles() throws IOException {
+    closed = true;
     for (String name : writtenNames) {
       Files.deleteIfExists(directory.resolve(name));
     }
