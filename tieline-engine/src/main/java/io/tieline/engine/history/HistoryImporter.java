@@ -52,6 +52,9 @@ final class HistoryImporter {
   private final Timer timer;
   private final Map<Integer, Origin> originsById = new HashMap<>();
 
+  /** The {@link ReadingHistory} cannot hold this, because a change of the settings replaces it. */
+  private long lastProgressIndex;
+
   HistoryImporter(
       HistoryService service,
       int partitionId,
@@ -72,6 +75,10 @@ final class HistoryImporter {
     if (!publisher.isClosed() && !history.getState().imports.listImports().isEmpty()) {
       timer.scheduleBy(loop.getNowNs() + POLL_INTERVAL_NS);
     }
+  }
+
+  void onProgressApplied(long index) {
+    lastProgressIndex = index;
   }
 
   private void startSteps() {
@@ -253,7 +260,7 @@ final class HistoryImporter {
   }
 
   private CompletableFuture<Boolean> waitUntilApplied(long index) {
-    return publisher.isClosed() || history.getState().lastProgressIndex >= index
+    return publisher.isClosed() || lastProgressIndex >= index
         ? CompletableFuture.completedFuture(true)
         : service
             .admin

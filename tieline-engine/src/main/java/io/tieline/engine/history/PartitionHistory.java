@@ -321,6 +321,13 @@ public final class PartitionHistory {
     }
   }
 
+  /** Call this after the state has applied an entry of {@link Host#proposeImportProgress}. */
+  public void onImportProgressApplied(long index) {
+    if (leadership != null) {
+      leadership.importer().onProgressApplied(index);
+    }
+  }
+
   /** The log has been replaced by a snapshot, which the state has restored. */
   public void onLogReplaced(boolean restored) {
     ReadingHistory state = host.findReadingHistory();

@@ -38,9 +38,6 @@ public final class ReadingHistory {
   final SlowClocks slowClocks = new SlowClocks();
   TakeoverBounds takeoverBounds = TakeoverBounds.NONE;
 
-  /** The log index of the last applied {@link ImportProgress}. It is not part of a snapshot. */
-  long lastProgressIndex;
-
   /** An element never changes once it is set, so each look-up shares the array without a copy. */
   private UnsealedBatch[] batchArray = {};
 
@@ -173,13 +170,12 @@ public final class ReadingHistory {
   }
 
   /** Applies an entry of {@link PartitionHistory.Host#proposeImportProgress}. */
-  public void applyImportProgress(long index, WireReader input) {
+  public void applyImportProgress(WireReader input) {
     ImportProgress progress = ImportProgress.read(input);
     imports.applyProgress(progress, seals::recordImportStep);
     catalog =
         Objects.requireNonNull(
             catalog.applyEdit(new CatalogEdit(List.of(), List.of(), progress.retainedFromMs())));
-    lastProgressIndex = index;
   }
 
   /** Returns the number of sources whose readings have yet to arrive, once for each origin. */

@@ -366,9 +366,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership, Par
       }
       return;
     }
-    if (RuleBook.isHoldEntry(type)
-        || type == EntryType.HISTORY_EDIT
-        || type == EntryType.IMPORT_PROGRESS) {
+    if (type == EntryType.IMPORT_PROGRESS) {
+      history.onImportProgressApplied(index);
+      return;
+    }
+    if (RuleBook.isHoldEntry(type) || type == EntryType.HISTORY_EDIT) {
       return;
     }
     lossEntryPending &= type != EntryType.VERIFICATION;

@@ -224,7 +224,7 @@ public final class PartitionState {
     } else if (graph != null && type == EntryType.RECORDING) {
       graph.getRecording().applyEntry(input, new RecordedActors(graph));
     } else if (graph != null && type == EntryType.IMPORT_PROGRESS) {
-      graph.getSources().getHistory().applyImportProgress(index, input);
+      graph.getSources().getHistory().applyImportProgress(input);
     } else if (graph != null && type == EntryType.HELD_VERSION) {
       new HistoryEntries(graph, change).applyHeldVersion(index, input, rules);
     } else if (graph != null && type == EntryType.DEFERRED_JUMP) {
