@@ -5,6 +5,7 @@ import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.ClusterRestorer;
+import io.tieline.engine.standby.operation.HistoryWaiter;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.LossAcknowledgement;
@@ -16,6 +17,7 @@ import io.tieline.grid.actors.GridTypes;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -31,6 +33,7 @@ import io.tieline.testkit.simulation.workload.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -150,6 +153,14 @@ final class SiteLossSimulation implements SeedRun {
     List<SimulatedNode> nodes = cluster.listNodes(site);
     nodes.get(random.nextInt(nodes.size())).disconnectPower();
     moveSite(operatorSite, operatorSite);
+    // The command returns only then, and the former host may be destroyed next.
+    runCommand(
+        "wait for the history of " + operatorSite,
+        () -> {
+          ClusterMap map = cluster.getNewestMap(operatorSite);
+          SiteMap moved = Objects.requireNonNull(map.findSite(operatorSite));
+          return HistoryWaiter.waitForHistory(createAdminClient(), map, moved, _ -> {});
+        });
   }
 
   private void takeOverSite(@Nullable Backup backup) {
