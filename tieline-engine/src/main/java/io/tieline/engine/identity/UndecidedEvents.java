@@ -101,6 +101,11 @@ public final class UndecidedEvents {
       return lookup.getOriginalPosition(index);
     }
 
+    /** Returns whether the search of the applied state has found an equal event. */
+    public boolean hasStoredOriginal() {
+      return lookup.hasFact(index, ReadingLookup.Fact.EQUAL) && getOriginalPosition() == 0;
+    }
+
     public void appendTo(EventColumns events) {
       events.addEvent(
           getHandle(),

@@ -4,11 +4,18 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorSchema;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.store.file.SegmentFiles;
+import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.ReadBackChecker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Each job of a node's search thread takes time, as on a slow disk. */
@@ -62,6 +69,40 @@ final class SlowSearchTest {
 
     // The 1,200 readings fit in one look-up. Each job ends with a task on the loop.
     assertThat(owner.getDisk().getSearchCount() - searchCount).isEqualTo(1);
+  }
+
+  @Test
+  void aResendGetsTheDuplicateThatItsTimedOutRequestHasFound() {
+    MoveFixture fixture = new MoveFixture(1);
+    long timestampMs = SimulatedWorld.convertToWallClockMs(fixture.world.getTimeNs());
+    assertThat(postReading(fixture, timestampMs, 100)).isEqualTo(EventResult.SAVED);
+    fixture.runForSeconds(20);
+    fixture.ledger.sendCurrentReading("M0");
+    fixture.runForSeconds(20);
+    fixture
+        .cluster
+        .listNodes("a")
+        .forEach(node -> node.getDisk().setSearchLatency(900 * MS, 900 * MS));
+
+    assertThat(postReading(fixture, timestampMs, 100).isRetryable()).isTrue();
+    fixture.runForSeconds(1);
+
+    assertThat(postReading(fixture, timestampMs, 100)).isEqualTo(EventResult.DUPLICATE);
+    assertThat(postReading(fixture, timestampMs, 101).isRetryable()).as("another value").isTrue();
+    fixture.runForSeconds(10);
+    assertThat(postReading(fixture, timestampMs, 100).isRetryable()).as("expired entry").isTrue();
+  }
+
+  /** Sends M0's sequence 1 in a request with a timeout of 600 ms. */
+  private static EventResult postReading(MoveFixture fixture, long timestampMs, long powerW) {
+    EventBuffer events = new EventBuffer(3);
+    long[] fields = {powerW, ActorSchema.NULL, ActorSchema.NULL};
+    events.addEvent("M0", 0, 1, timestampMs, fields, 0);
+    IngestRequest request = new IngestRequest(0, events, "", true, null, 600 * MS);
+    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
+    SimulatedNode node = fixture.cluster.getNode("a-1");
+    node.getLoop().execute(() -> node.getNode().getIngestRouter().submit(request, reply::complete));
+    return fixture.cluster.waitForResult(reply).getResult(0);
   }
 
   private static void pollResults(MoveFixture fixture, Runnable listener) {

@@ -34,6 +34,7 @@ public final class EventJudge {
   private final BitSet implausibleEvents = new BitSet();
   private final List<UndecidedEvents> undecided = new ArrayList<>();
   private final WaitingEvents waitingEvents = new WaitingEvents();
+  private final FoundDuplicates foundDuplicates = new FoundDuplicates();
   private ActorGraph graph;
 
   // The batch.
@@ -85,6 +86,7 @@ public final class EventJudge {
     typeIndex = batch.getTypeIndex();
     fieldCount = graph.types.getEventFieldCount(typeIndex);
     allowsRestarts = graph.types.getSourceType(typeIndex).allowsRestarts();
+    foundDuplicates.removeExpiredEvents(wallClockMs);
     implausibleEvents.clear();
     plausibility.filterBatch(batch, validator, implausibleEvents);
     ApplyBuffers buffers = ApplyBuffers.getInstance();
@@ -154,10 +156,13 @@ public final class EventJudge {
     if (verdict == Verdict.DUPLICATE) {
       duplicateListener.onDuplicate(stage.getBatchIndex(index), proposed.getOriginalPosition());
     } else if (verdict == Verdict.UNDECIDED) {
+      long series = sources.getHistory().getSeries(handle);
+      if (foundDuplicates.containsEvent(series, stage, index, fieldCount)) {
+        return Verdict.DUPLICATE;
+      }
       if (undecided.isEmpty() || undecided.getLast().isFull()) {
         undecided.add(new UndecidedEvents(typeIndex, fieldCount, backfill, allowsRestarts));
       }
-      long series = sources.getHistory().getSeries(handle);
       undecided.getLast().addEvent(stage, index, series, position, verdictIfNew);
       if (!backfill && sources.identities.mayRestartAtOldKey(handle, sequence, timestampMs)) {
         undecided.getLast().getLookup().searchAllKeysOf(series);
@@ -235,6 +240,16 @@ public final class EventJudge {
       nextPosition += verdicts[index].hasEffect() ? 1 : 0;
     }
     return verdicts;
+  }
+
+  /** Spares the resends of the stored ones of {@code events} another look-up. */
+  public void cacheDuplicates(UndecidedEvents events, long wallClockMs) {
+    for (int index = 0; index < events.getCount(); index++) {
+      Cursor event = events.getEvent(index);
+      if (event.hasStoredOriginal()) {
+        foundDuplicates.addEvent(event, events.getFieldCount(), wallClockMs);
+      }
+    }
   }
 
   /** Records the saved ones of {@code events}, which are the chain's last batch, as proposed. */
