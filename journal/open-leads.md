@@ -4,20 +4,16 @@ The testers, all models, saw these once or read them in the code. None has a scr
 
 | Tester | Evidence | Lead |
 |---|---|---|
-| peers | One run | In a readdressed cluster with one empty disk, `add-node` timed out through that disk's site, and succeeded through another |
-| audit | One run | `data_lost` was reported after two takeovers during a move, although the final counts were exact |
-| recheck | One run | Without a standby, emptying a force-recovered node leaves no loss report. The status advises to keep its directory for a salvage |
 | brokers | One run | The MQTT source fails with an Ed25519 key, a `localhost` that is only IPv6, or mosquitto's `mount_point`, as a99bac65 does |
 | ledger | One run | The error for ids that look alike names no line. |
 | endpoints | One run | With two nodes of three dead, the survivor exports no `tieline_pinned_*` series, and answers 503 for its own region |
-| migration | One run | `take-over-site` commits onto a host whose application lacks an appended field, and the partition then waits for that upgrade |
 
 Failures that the developers, also models, saw and did not trace:
 
 - `verify cluster` on shared cores reported 202 `SLOW_REPLY` and 156 `SLOW_HEAL` on 34799a18, and `FALSE_STALE` in another run at a load average of 60.
 - A full `bench backfill` on 8 cores ended with too low a `reading_count`. Its generator did not resend `OVERLOADED` readings; it now does, and [a twentieth of that size is correct](bugs/low-count-after-backfill.md).
 
-No reproduction or fix was tried for the leads of `add-node` and `take-over-site` above, the Kafka source's clock step below, or the open cases of [feed instances](feed-instances.md).
+No reproduction or fix was tried for the Kafka source's clock step below, or the open cases of [feed instances](feed-instances.md).
 
 From the developers' reading:
 
@@ -27,6 +23,15 @@ From the developers' reading:
 - With two sites down, deferred readings can wait for both, and so can a Kafka partition's passes. No fix was tried; [one is sketched](withholding-brokers.md) for MQTT.
 - After an application's rollback, a merge of conflicting topology changes and the sources' detection of known zeros use a refused setting's default.
 - A step back of the wall clock during the Kafka source's `describeTopic` or `readGroupOffsets` can delay that call.
+
+## Checked in the simulator
+
+| Lead | Result |
+|---|---|
+| Emptying a force-recovered node left no loss report | Reproduced and [fixed](bugs/emptied-recovery-without-loss-report.md) |
+| `data_lost` after two takeovers during a move, with exact counts | Not reproduced. 48 runs moved a meter between sites, destroyed one site 0.15 to 9 s after the start of the move, and a second one 1.5 to 12 s after the first takeover, in both orders. None reported a loss, and the replay made every count exact. Two sites were never lost at once |
+| In a readdressed cluster, `add-node` timed out through the site of an empty disk, and succeeded through another | With one empty disk, a command that named every node succeeded through either site in 12 of 12 runs. With one command per site, the first always timed out, since its standby was unreachable. The second did if its `--url` was in the site that it named: no process then knows both sites' new addresses, so no fix is possible. Naming every node, as the manual asks, ends that wait: `AddressChangeTest.namingEveryNodeJoinsSitesThatRecordedTheirAddressesSeparately` |
+| `take-over-site` commits onto a host whose application lacks an appended field | Reproduced, and kept. The command fails at its timeout, and names the fields. The host's own site keeps serving, and a rolling upgrade starts the partition with all its data: `ApplicationUpgradeTest.aTakeoverOntoNodesWithoutAnAppendedFieldResumesAfterTheirUpgrade`. The former code cannot hold that state, so a refusal would need the same upgrade, and would also keep down the partitions that never activated the field |
 
 ## From the work on the storm
 

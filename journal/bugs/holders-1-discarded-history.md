@@ -12,6 +12,6 @@ Found by the holders tester, a model. The fix of [standby-1](standby-1-ownerless
 **Cost.** Up to 10 bytes per checkpoint in the standby's file and report. A partition keeps its previous checkpoint until it has an owner, if that checkpoint is from an earlier release,
 or if the site has restarted and the follower has taken a snapshot since. The lag shows this.
 
-**Limit.** Terms after a restart come from the clocks, so [wrong clocks](followups-lead-clocks-choose-history.md) can still misorder two holders' histories in the merge. That was not tested.
+**Wrong clocks** could still misorder two holders' histories in the merge, until [the register ordered them](../standby-order.md). `StandbyFaultTest.aCopyFromBeforeARollbackOntoSlowClocksDoesNotReplaceALaterOne` tests that.
 
 **Tests.** `StandbyFaultTest.aFollowerWithADiscardedHistoryDoesNotReplaceTheCopy`. On real processes, `recovery/holders_1_discarded_history_replaces_copy.py`.

@@ -13,3 +13,6 @@ removes the other.
 
 **Not prevented.** Neither side of a cut sees the other's `add-node`. Prevention would have to refuse new nodes on one side, which could then replace no dead
 machine until the heal. The collision loses nothing, so it remains, as an expected failure in that test.
+
+Letting both nodes work would need the site beside the name in each of the map's 43 look-ups of a node, in 30 files, and in the commands that take a node's name. That was not built.
+Removing one automatically was rejected: both may hold replicas from the time of the cut, and the removed one would still need an operator to rename it.

@@ -16,7 +16,18 @@ Counting exactly would decode every page, a week of history. The page indexes al
 **Cost.** A large move asks every node of up to three sites, and waits 2 s if one is down. It omits a standby that the plan has found unreachable:
 waiting for it let a reconciliation overtake a change in `ReconciliationTest`. Near a quota it also reads up to 1,024 pages at each origin. A move that would fit within 5% of the origin's history can be refused.
 
-**Limit.** A change that adds at most 1/16 to each node's meters is still not checked, however busy they are, so that routine moves wait for no node.
-`MoveQuotaTest.oneBusyMeterThatJoinsManyOthersExpiresNothing` is its expected failure.
+**Small changes.** The first fix skipped a change that adds at most 1/16 to each node's meters, so that routine moves waited for no node. One busy meter could thus expire its new partition's history.
+Every move is now checked. For a small one, two things differ:
+
+| Problem | Rejected by reasoning | Chosen |
+|---|---|---|
+| A node that is down would delay each move by 2 s | A fixed short timeout, which a command that is still opening its connections would miss at every node | Wait for a majority of each origin and destination, which the move needs anyway, and then 0.25 s |
+| Nodes whose limit ends their history are always full, and the margins of many small transfers would add up to a refusal | No sample | The measured share without a margin |
+
+The first version waited for a majority of every edited partition. That includes the parents' sites, which it does not ask, so the test with a node down measured 1.8 s more.
+
+A small move costs one more round trip before its locks, 42 ms in the simulator. If the whole history of its origins would not fit, it also costs the sample.
+
+**Limit.** Each change may add 1/16 to full nodes, and a small one the error of its sample too. A standby's node that answers over 0.25 s after the replicas is not compared.
 
 **Tests.** `MoveQuotaTest`.

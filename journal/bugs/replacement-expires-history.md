@@ -19,6 +19,9 @@ An outage of a rack does the same to equal nodes: the survivors take the replica
 **Cost.** A group whose spares are all refused tolerates fewer further faults: five replicas continue with four or three voters, and three with none to spare.
 While a replica is down in a site that has spares, the catalog asks each node for its capacity every 3 s. Other moves of replicas start one round, 1 s, later.
 
-**Limit.** As in a drain, nodes that are already full may gain 1/16. A new leader of the catalog counts a node that is down as having room.
+**Limit.** As in a drain, nodes that are already full may gain 1/16.
 
-**Test.** `DiskLimitTest.aDeadNodeIsReplacedOnlyOnceThatExpiresNothing`.
+A new leader of the catalog at first counted a node that is down as having room, since it has no report of it. A move must now be safe both if that node is empty and if it is full.
+While it is down, a receiver that would exceed its own quota can therefore be refused although the silent node has room.
+
+**Tests.** `DiskLimitTest.aDeadNodeIsReplacedOnlyOnceThatExpiresNothing` and `ReplicaMoveForecastTest`.

@@ -50,7 +50,9 @@ One node on three shared cores, one run each, with `load --sequences mixed --che
 | 256 | 271,000 | 108 | 69 | 135 MB | at the limit |
 
 **What remains.** The limit is an estimate for the grid's rows and that rate. It does not count long ids, the state of rules, or gains below 1,000 sources in one change, and a node can restart with a smaller heap.
-A drain prefers the nodes that have the heap, but takes another if none has.
+
+**Drains.** A drain at first took a node without the heap if the catalog allowed no other. It allows none in the round before the nodes' capacities arrive, so that could be any drain.
+The catalog now applies the heap's limit to a drain too, and `drain-node` and `remove-node` refuse beforehand if a partition would lose a replica for that reason.
 
 **Cost.** A change that gives a node 1,000 sources or more takes one more round trip, or 2 s while such a node does not answer.
 A large heap with 800 to 1,150 B per meter ran, and now cannot gain meters. A takeover needs about three times the former heap.

@@ -40,6 +40,9 @@ public final class QuotaForecast {
 
   private static final int LANE_COUNT = 16;
 
+  /** The wait for the remaining nodes, once a majority of each required partition has answered. */
+  private static final long MINORITY_TIMEOUT_NS = 250_000_000;
+
   private final ClusterMap map;
   private final Map<String, HistoryCapacity> capacitiesByNode = new TreeMap<>();
   private final Map<Integer, Long> bytesByPartition = new HashMap<>();
@@ -62,6 +65,35 @@ public final class QuotaForecast {
       AdminClient admin, ClusterMap map, List<NodeInfo> nodes) {
     return AdminClient.collectResults(nodes, node -> HistoryCapacity.readCapacity(admin, node))
         .thenApply(capacities -> new QuotaForecast(map, capacities));
+  }
+
+  /**
+   * Like {@link #collectForecast}, but omits the nodes that answer much later than a majority of
+   * each of {@code partitions}, so that a node which is down costs little time.
+   */
+  public static CompletableFuture<QuotaForecast> collectMajorityForecast(
+      AdminClient admin, ClusterMap map, List<NodeInfo> nodes, List<PartitionInfo> partitions) {
+    Map<String, HistoryCapacity> capacities = new TreeMap<>();
+    CompletableFuture<Boolean> majorityAnswered = new CompletableFuture<>();
+    Predicate<PartitionInfo> hasMajority =
+        partition ->
+            isMajority(
+                partition, partition.replicas().stream().filter(capacities::containsKey).count());
+    CompletableFuture<?> allCallsEnded =
+        AdminClient.collectResults(
+            nodes,
+            node ->
+                HistoryCapacity.readCapacity(admin, node)
+                    .thenAccept(capacity -> {
+                      capacities.put(node.name(), capacity);
+                      if (partitions.stream().allMatch(hasMajority)) {
+                        majorityAnswered.complete(true);
+                      }
+                    }));
+    return CompletableFuture.anyOf(
+            allCallsEnded,
+            majorityAnswered.thenCompose(_ -> admin.waitForDuration(MINORITY_TIMEOUT_NS)))
+        .thenApply(_ -> new QuotaForecast(map, List.copyOf(capacities.values())));
   }
 
   /** Throws {@link AdminException} unless the sizes and limits of {@code site} are all known. */
@@ -163,9 +195,15 @@ public final class QuotaForecast {
   }
 
   /** Returns the usage that a majority of the replicas reaches. A silent node counts as empty. */
-  static double findMajorityUsage(Map<String, Double> usages, PartitionInfo partition) {
+  private static double findMajorityUsage(Map<String, Double> usages, PartitionInfo partition) {
+    return findMajorityUsage(usages, partition, 0);
+  }
+
+  /** A node that {@code usages} lacks counts with {@code unknownUsage}. */
+  static double findMajorityUsage(
+      Map<String, Double> usages, PartitionInfo partition, double unknownUsage) {
     return partition.replicas().stream()
-        .mapToDouble(name -> usages.getOrDefault(name, 0.0))
+        .mapToDouble(name -> usages.getOrDefault(name, unknownUsage))
         .sorted()
         .skip(Math.max(0, partition.replicas().size() - 1) / 2)
         .findFirst()

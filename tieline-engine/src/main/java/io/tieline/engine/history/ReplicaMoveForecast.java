@@ -27,7 +27,8 @@ public final class ReplicaMoveForecast {
 
   /**
    * Returns whether any partition would expire history if {@code target} joined {@code moved},
-   * which lists it already. The capacity of {@code target} must be known.
+   * which lists it already. The capacity of {@code target} must be known. A node that has not
+   * reported its own may be empty or full, and the move must be safe in both cases.
    */
   public boolean expiresHistory(PartitionInfo moved, String target) {
     Map<String, Double> newUsages = new HashMap<>(usages);
@@ -35,13 +36,20 @@ public final class ReplicaMoveForecast {
         && partitions.values().stream()
             .map(partition -> partition.id() == moved.id() ? moved : partition)
             .filter(partition -> partition.replicas().contains(target))
-            .anyMatch(partition -> {
-              double usage = QuotaForecast.findMajorityUsage(newUsages, partition);
-              double presentUsage =
-                  QuotaForecast.findMajorityUsage(
-                      presentUsages, Objects.requireNonNull(presentPartitions.get(partition.id())));
-              return usage > Math.max(1, (1 + QuotaForecast.TOLERATED_GROWTH) * presentUsage);
-            });
+            .anyMatch(partition ->
+                exceedsQuotas(partition, newUsages, 0)
+                    || exceedsQuotas(partition, newUsages, Double.POSITIVE_INFINITY));
+  }
+
+  private boolean exceedsQuotas(
+      PartitionInfo partition, Map<String, Double> newUsages, double unknownUsage) {
+    double presentUsage =
+        QuotaForecast.findMajorityUsage(
+            presentUsages,
+            Objects.requireNonNull(presentPartitions.get(partition.id())),
+            unknownUsage);
+    return QuotaForecast.findMajorityUsage(newUsages, partition, unknownUsage)
+        > Math.max(1, (1 + QuotaForecast.TOLERATED_GROWTH) * presentUsage);
   }
 
   /** The node that leaves {@code moved} keeps its usage, since it still has the files. */

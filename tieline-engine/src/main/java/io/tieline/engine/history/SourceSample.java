@@ -63,15 +63,20 @@ public record SourceSample(int drawCount, List<List<ActorAddress>> draws) {
   }
 
   /**
-   * Returns a probable upper bound on the share of the sources for which {@code filter} accepts
-   * their own address or their view's. Without a draw it is 1.
+   * Returns the share of the draws for which {@code filter} accepts the source's address or its
+   * view's. Without a draw it is 0.
    */
+  public double measureShare(Predicate<ActorAddress> filter) {
+    return (double) draws.stream().filter(draw -> draw.stream().anyMatch(filter)).count()
+        / Math.max(1, drawCount);
+  }
+
+  /** Returns a probable upper bound on {@link #measureShare}. Without a draw it is 1. */
   public double estimateShare(Predicate<ActorAddress> filter) {
     if (drawCount == 0) {
       return 1;
     }
-    double share =
-        (double) draws.stream().filter(draw -> draw.stream().anyMatch(filter)).count() / drawCount;
+    double share = measureShare(filter);
     return Math.min(
         1, share + STANDARD_DEVIATION_COUNT * Math.sqrt(share * (1 - share) / drawCount));
   }

@@ -342,6 +342,14 @@ public final class PartitionHost implements OwnedTables, IngestTargets, RuleMeth
     return graph == null ? 0 : graph.getSources().countMinHeapBytes();
   }
 
+  /** Returns the number of removed sources in the tables of all replicas on this node. */
+  public long countTombstones() {
+    return partitions.values().stream()
+        .map(Partition::getGraph)
+        .mapToLong(graph -> graph == null ? 0 : graph.getSources().getTombstoneCount())
+        .sum();
+  }
+
   /** Proposes to activate the sealed edit of a partition, if this node owns it. */
   public void activateChange(int partitionId) {
     Partition partition = partitions.get(partitionId);

@@ -20,7 +20,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Refuses a topology change whose moved readings would make their new nodes expire history. */
 final class PlanQuotaCheck {
@@ -29,12 +32,13 @@ final class PlanQuotaCheck {
   private PlanQuotaCheck() {}
 
   /**
-   * Skips a reconciliation, which restores committed changes. It also skips a change that adds few
-   * sources to each node, so that a routine one never waits for a node that is down.
+   * Skips a reconciliation, which restores committed changes. A change that adds few sources to
+   * each node is routine: it hardly waits for a node that is down, and its shares have no margin,
+   * since the margins of many small transfers would refuse it on nodes that are always full.
    */
   static CompletableFuture<Boolean> checkPlan(AdminClient admin, TopologyPlan plan) {
     if (plan.edits().values().stream().anyMatch(edit -> edit.recovery() != null)
-        || !hasLargeGain(plan)) {
+        || plan.edits().values().stream().allMatch(edit -> edit.arrivals().isEmpty())) {
       return CompletableFuture.completedFuture(true);
     }
     Map<Transfer, Set<ActorAddress>> movedActors = new HashMap<>();
@@ -45,21 +49,30 @@ final class PlanQuotaCheck {
             .add(move.address());
       }
     }
-    return checkTransfers(admin, plan.base(), movedActors);
+    if (hasLargeGain(plan)) {
+      return checkTransfers(admin, plan.base(), movedActors);
+    }
+    ClusterMap map = plan.base().map();
+    List<PartitionInfo> partitions =
+        movedActors.keySet().stream()
+            .flatMap(transfer -> Stream.of(transfer.originId(), transfer.destinationId()))
+            .distinct()
+            .map(map::findPartition)
+            .filter(Objects::nonNull)
+            .toList();
+    return QuotaForecast.collectMajorityForecast(
+            admin, map, listAffectedNodes(plan.base(), movedActors.keySet()), partitions)
+        .thenCompose(
+            present -> checkShares(admin, map, movedActors, present, SourceSample::measureShare));
   }
 
-  /**
-   * {@code movedActors} are sources, or views that move with their sources. Their share of the
-   * history is measured only if the whole history of their origins would not fit.
-   */
+  /** {@code movedActors} are sources, or views that move with their sources. */
   static CompletableFuture<Boolean> checkTransfers(
       AdminClient admin, ClusterTopology base, Map<Transfer, Set<ActorAddress>> movedActors) {
     ClusterMap map = base.map();
     return QuotaForecast.collectForecast(admin, map, listAffectedNodes(base, movedActors.keySet()))
-        .thenCompose(present ->
-            describeDeficits(present, map, movedActors.keySet(), _ -> 1).isEmpty()
-                ? CompletableFuture.completedFuture(true)
-                : checkMeasuredShares(admin, map, movedActors, present));
+        .thenCompose(
+            present -> checkShares(admin, map, movedActors, present, SourceSample::estimateShare));
   }
 
   /**
@@ -80,11 +93,16 @@ final class PlanQuotaCheck {
     return map.listNodes().stream().filter(nodes::contains).toList();
   }
 
-  private static CompletableFuture<Boolean> checkMeasuredShares(
+  /** Samples the origins only if their whole history would not fit. */
+  private static CompletableFuture<Boolean> checkShares(
       AdminClient admin,
       ClusterMap map,
       Map<Transfer, Set<ActorAddress>> movedActors,
-      QuotaForecast present) {
+      QuotaForecast present,
+      ToDoubleBiFunction<SourceSample, Predicate<ActorAddress>> shareEstimator) {
+    if (describeDeficits(present, map, movedActors.keySet(), _ -> 1).isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
     Map<Integer, SourceSample> samplesByOrigin = new HashMap<>();
     return AdminClient.runForEach(
             movedActors.keySet().stream().map(Transfer::originId).distinct().sorted().toList(),
@@ -98,9 +116,9 @@ final class PlanQuotaCheck {
                   map,
                   movedActors.keySet(),
                   transfer ->
-                      Objects.requireNonNull(samplesByOrigin.get(transfer.originId()))
-                          .estimateShare(
-                              Objects.requireNonNull(movedActors.get(transfer))::contains));
+                      shareEstimator.applyAsDouble(
+                          Objects.requireNonNull(samplesByOrigin.get(transfer.originId())),
+                          Objects.requireNonNull(movedActors.get(transfer))::contains));
           if (!deficits.isEmpty()) {
             throw new IllegalArgumentException(
                 "the nodes have no room for the stored readings of the moved sources, so the change would expire their oldest history; no source has moved:"

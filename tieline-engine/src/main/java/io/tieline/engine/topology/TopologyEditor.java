@@ -10,6 +10,7 @@ import io.tieline.engine.partition.change.TopologyQuery;
 import io.tieline.engine.topology.client.ArchiveClient;
 import io.tieline.engine.topology.client.PartitionClient;
 import io.tieline.engine.topology.commit.ChangeSteps;
+import io.tieline.engine.topology.commit.GrowthLimits;
 import io.tieline.engine.topology.commit.StateExporter;
 import io.tieline.engine.topology.planning.ClusterTopology;
 import io.tieline.engine.topology.planning.TopologyPlan;
@@ -326,7 +327,9 @@ public final class TopologyEditor {
         reply -> true);
   }
 
-  /** The last chunk, the validation and the check of the export share a round trip. */
+  /**
+   * The last chunk, the validation and the checks of the export and the limits share a round trip.
+   */
   private static CompletableFuture<Boolean> stageEdit(
       PartitionClient preparer, TopologyPlan plan, ChangeStatus change, PartitionEdit edit) {
     int id = edit.partitionId();
@@ -342,7 +345,8 @@ public final class TopologyEditor {
               .thenCompose(ignored ->
                   ChangeSteps.waitForAll(
                       preparer.submitCommands(id, commands.subList(lastChunk, commands.size())),
-                      checkExport(preparer, plan, change, edit)));
+                      checkExport(preparer, plan, change, edit),
+                      GrowthLimits.checkEdit(preparer, edit)));
         })
         .thenApply(ignored -> true);
   }

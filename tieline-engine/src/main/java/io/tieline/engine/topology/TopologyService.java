@@ -18,6 +18,7 @@ import io.tieline.engine.topology.client.TopologyMethods;
 import io.tieline.engine.topology.commit.ArchiveCopier;
 import io.tieline.engine.topology.commit.CoordinatorHost;
 import io.tieline.engine.topology.commit.ExportReleaser;
+import io.tieline.engine.topology.commit.GrowthLimits;
 import io.tieline.engine.topology.commit.MapSizeLimiter;
 import io.tieline.engine.topology.commit.PhaseWaiter;
 import io.tieline.engine.topology.commit.ProofTransfer;
@@ -136,6 +137,11 @@ public final class TopologyService {
                 request.readVarInt(), request.readList(WireReader::readBytes).iterator(), reply));
     registerWaitingMethod(server, StateExporter.PREFETCH_METHOD, _ -> exporter::prefetchReadings);
     registerWaitingMethod(server, StateExporter.CHECK_METHOD, _ -> exporter::checkExport);
+    GrowthLimits growthLimits = new GrowthLimits(loop, host);
+    registerMethod(
+        server,
+        GrowthLimits.CHECK_METHOD,
+        (partitionId, state, request, _) -> growthLimits.checkLimits(partitionId, state, request));
     registerMethod(
         server,
         TopologyMethods.PROGRESS_METHOD,

@@ -3,6 +3,7 @@ package io.tieline.testkit.catalog;
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.node.Node;
@@ -51,6 +52,27 @@ final class AddressChangeTest {
     grid.world.runFor(4 * SECOND);
 
     addNodesAndWaitUntilHealthy(grid, moved);
+  }
+
+  @Test
+  void namingEveryNodeJoinsSitesThatRecordedTheirAddressesSeparately() {
+    GridFixture grid = new GridFixture(2, 2, 3, 24).initialize();
+    List<SimulatedNode> nodes = grid.cluster.listNodes();
+    nodes.forEach(SimulatedNode::kill);
+    nodes.getFirst().getDisk().erase();
+    nodes.forEach(node -> restartAtNewAddress(grid, node));
+    grid.world.runFor(4 * SECOND);
+    for (String site : grid.cluster.listSites()) {
+      List<SimulatedNode> siteNodes = grid.cluster.listNodes(site);
+      MembershipEditor editor =
+          new MembershipEditor(
+              grid.admin.withRetryTimeout(5 * SECOND), grid.cluster.getNewestMap(site), _ -> {});
+      List<NodeInfo> infos = siteNodes.stream().map(SimulatedNode::getInfo).toList();
+      assertThatThrownBy(() -> grid.cluster.waitForResult(editor.addNodes(infos)))
+          .hasMessageContaining("could not see node");
+    }
+
+    addNodesAndWaitUntilHealthy(grid, nodes);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.Graph;
+import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.state.SourceTable;
@@ -13,7 +14,9 @@ import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -97,6 +100,36 @@ final class HeapCheckTest {
     assertThat(isReplaced.getAsBoolean()).isFalse();
     spare.getLoop().setMaxHeapBytes(0);
     cluster.waitUntil("the node is replaced", 10_000_000_000L, isReplaced);
+  }
+
+  @Test
+  void aDrainGivesNoReplicaToANodeWithTooSmallAHeap() {
+    cluster.addNodes("a", 3);
+    initializeCluster(2_000);
+    SiteMap site = cluster.getNewestMap("a").getSites().getFirst();
+    List<String> replicas = site.partitions().getFirst().replicas();
+    String drainedName = replicas.getLast();
+    SimulatedNode spare =
+        cluster.listNodes().stream()
+            .filter(node -> !replicas.contains(node.getName()))
+            .findFirst()
+            .orElseThrow();
+    spare.getLoop().setMaxHeapBytes(1 << 20);
+    AdminClient admin = cluster.createAdminClient("a");
+    MembershipEditor editor = new MembershipEditor(admin, cluster.getNewestMap("a"), _ -> {});
+
+    assertThatThrownBy(() -> cluster.waitForResult(editor.drainNode(drainedName)))
+        .hasMessageContaining("would exceed the heap of " + spare.getName());
+
+    // The spare can also restart with that heap after the command's check.
+    cluster.waitForResult(
+        admin.updateSite(
+            site, current -> current.withNodes(current.nodes(), List.of(drainedName))));
+    world.runFor(10_000_000_000L);
+    assertThat(cluster.getNewestMap("a").getSites().getFirst().partitions())
+        .noneMatch(partition -> partition.replicas().contains(spare.getName()));
+    spare.getLoop().setMaxHeapBytes(0);
+    cluster.waitForResult(editor.drainNode(drainedName));
   }
 
   @Test

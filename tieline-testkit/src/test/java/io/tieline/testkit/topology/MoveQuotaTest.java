@@ -2,12 +2,10 @@ package io.tieline.testkit.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.store.SegmentQuota;
-import io.tieline.testkit.issue.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,14 +46,40 @@ final class MoveQuotaTest {
   void oneBusyMeterThatJoinsManyOthersExpiresNothing() {
     fixture.grid.moveMeters(fixture.grid.listMovingMeterIds().subList(1, 24), SITE_C_TRANSFORMER);
 
-    // A refusal would be a right outcome.
-    var _ = catchThrowable(() -> fixture.grid.moveMeters(List.of("M0"), SITE_C_TRANSFORMER));
+    assertThatThrownBy(() -> fixture.grid.moveMeters(List.of("M0"), SITE_C_TRANSFORMER))
+        .hasMessageContaining(DEFICIT);
     fixture.runForSeconds(10);
 
     long expiredBeforeMs =
         fixture.getHistory(fixture.locateMeter("M11")).getCatalog().expiredBeforeMs();
-    KnownIssue.expectFailure(
-        "expiredBeforeMs", () -> assertThat(expiredBeforeMs).as("expiredBeforeMs").isZero());
+    assertThat(expiredBeforeMs).as("expiredBeforeMs").isZero();
+  }
+
+  @Test
+  void anOrdinaryMeterJoinsFullNodesWithoutWaitingForOneThatIsDown() {
+    fixture.grid.moveMeters(fixture.grid.listMovingMeterIds().subList(3, 24), SITE_C_TRANSFORMER);
+    int destinationId = fixture.locateMeter("M11");
+    long ownBytes =
+        SegmentQuota.countBytes(List.of(fixture.getHistory(destinationId).getCatalog()));
+    for (var node : fixture.cluster.listNodes("c")) {
+      node.getNode().getHistoryService().getFiles().getInventory().setMaxBytes(ownBytes * 13 / 10);
+    }
+    long baselineNs = measureMoveNs("M10");
+    fixture.cluster.listNodes("c").stream()
+        .filter(node -> !node.equals(fixture.cluster.findOwner(destinationId)))
+        .findFirst()
+        .orElseThrow()
+        .losePower();
+    fixture.runForSeconds(2);
+
+    assertThat(measureMoveNs("M1")).isLessThan(baselineNs + 1_000_000_000L);
+    assertThat(fixture.locateMeter("M1")).isEqualTo(destinationId);
+  }
+
+  private long measureMoveNs(String meterId) {
+    long startNs = fixture.world.getTimeNs();
+    fixture.grid.moveMeters(List.of(meterId), SITE_C_TRANSFORMER);
+    return fixture.world.getTimeNs() - startNs;
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
+import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.engine.topology.planning.TopologyPlanner;
@@ -389,6 +390,30 @@ final class ApplicationUpgradeTest extends UpgradeFixture {
                 .waitForView("report/all", view -> view.getField("min_level") == 7)
                 .getField("amount"))
         .isEqualTo(amount);
+  }
+
+  @Test
+  void aTakeoverOntoNodesWithoutAnAppendedFieldResumesAfterTheirUpgrade() {
+    restartNodes(cluster.listNodes("b"), EXTENDED);
+    saveAmount("b", 5);
+    world.runFor(12 * SECOND_NS);
+    cluster.listNodes("b").forEach(SimulatedNode::losePower);
+    cluster.listNodes("b").forEach(SimulatedNode::markRemoved);
+    SiteTakeover takeover =
+        new SiteTakeover(
+            cluster.createAdminClient("a").withRetryTimeout(5 * SECOND_NS),
+            cluster.getNewestMap("a"),
+            "b",
+            null);
+
+    assertThatThrownBy(() -> cluster.waitForResult(takeover.takeOverSite()))
+        .hasMessageContaining("is committed")
+        .hasMessageContaining("the fields of sensor must start with [amount, level]");
+
+    saveAmount("a", 1);
+    cluster.listNodes("a").forEach(node -> restartNodes(List.of(node), EXTENDED));
+    saveAmount("b", 2);
+    waitForAmount("total/all", 8);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RetainedExportLimitTest {
@@ -24,22 +25,33 @@ class RetainedExportLimitTest {
         .toList();
   }
 
-  @Test
-  void onlyTheNewestChangeMayExceedTheLimitWhileTheStandbyIsDown() {
+  private static AgedPartition createPartitionWithoutSiteC() {
     SimulatedWorld world = new SimulatedWorld(1);
     world.replaceConstant(MAX_RETAINED_BYTES, 100);
     AgedPartition partition = new AgedPartition(world, 150, 1, List.of("b", "c"));
     partition.sendCurrentReadings();
     world.runFor(2 * AgedPartition.SECOND_NS);
     partition.cluster.listNodes("c").forEach(SimulatedNode::kill);
+    return partition;
+  }
 
+  @Test
+  void aMoveToAnotherSiteWaitsAboveTheLimitUntilTheStandbyHasTheEarlierOnes() {
+    AgedPartition partition = createPartitionWithoutSiteC();
     partition.grid.placeTransformer("T1", "Sb", "b");
     partition.grid.applyTopology();
     List<Long> firstVersions = listRetainedVersions(partition);
     partition.grid.placeTransformer("T2", "Sb", "b");
-    partition.grid.applyTopology();
 
-    assertThat(firstVersions).hasSize(1);
-    assertThat(listRetainedVersions(partition)).hasSize(1).isNotEqualTo(firstVersions);
+    CompletableFuture<?> move = partition.grid.startTopologyChange();
+    partition.world.runFor(6 * AgedPartition.SECOND_NS);
+
+    assertThat(move).isNotDone();
+    assertThat(listRetainedVersions(partition)).hasSize(1).isEqualTo(firstVersions);
+    assertThat(partition.grid.locateTransformer("T2")).isEqualTo(partition.partitionId);
+    partition.cluster.listNodes("c").forEach(SimulatedNode::start);
+    partition.cluster.waitForResult(move);
+    assertThat(partition.grid.locateTransformer("T2"))
+        .isEqualTo(partition.grid.locateTransformer("Tb"));
   }
 }

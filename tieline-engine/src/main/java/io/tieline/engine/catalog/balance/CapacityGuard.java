@@ -1,11 +1,9 @@
 package io.tieline.engine.catalog.balance;
 
-import io.tieline.engine.catalog.operation.HeapCheck;
+import io.tieline.engine.catalog.operation.HeapForecast;
 import io.tieline.engine.history.HistoryCapacity;
 import io.tieline.engine.history.ReplicaMoveForecast;
 import io.tieline.protocol.admin.AdminClient;
-import io.tieline.protocol.admin.NodeStatus;
-import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -36,11 +34,8 @@ final class CapacityGuard implements ReplicaMoveGuard {
   private final AdminClient admin;
   private final Map<String, Report> reportsByNode = new HashMap<>();
 
-  /** The sources of this site's partitions, after the moves of this round. */
-  private final Map<String, Long> sourceCountsByNode = new HashMap<>();
-
   private List<NodeInfo> nodes = List.of();
-  private SiteObserver observer = new SiteObserver(0);
+  private @Nullable HeapForecast heapForecast;
   private @Nullable ClusterMap map;
   private @Nullable ReplicaMoveForecast forecast;
   private long nextRefreshNs = Long.MIN_VALUE;
@@ -54,10 +49,9 @@ final class CapacityGuard implements ReplicaMoveGuard {
     map = newMap.withSite(site);
     nodes = site.nodes();
     forecast = null;
-    this.observer = observer;
-    sourceCountsByNode.clear();
-    site.partitions()
-        .forEach(partition -> partition.replicas().forEach(name -> addSources(name, partition)));
+    heapForecast =
+        new HeapForecast(
+            newMap.getSettings(), List.of(site), observer::findStatus, observer::getSourceCount);
     reportsByNode.keySet().removeIf(name -> site.findNodeIndex(name) < 0);
     // The replacement of a node that has just failed then waits for nothing.
     if (site.partitions().stream()
@@ -80,41 +74,14 @@ final class CapacityGuard implements ReplicaMoveGuard {
       return refuseMove(
           moved, target, "expire stored history; raise max_history_bytes, free disk space");
     }
-    return fitsHeap(moved, target) || refuseMove(moved, target, "exceed its heap; raise -Xmx");
+    return fitsHeap(moved, target);
   }
 
-  /** A heap that is too small by the estimate suffices if a replica runs with no more room. */
-  private boolean fitsHeap(PartitionInfo moved, String target) {
-    NodeStatus status = observer.findStatus(target);
-    double maxUsage =
-        moved.replicas().stream()
-            .filter(name -> !name.equals(target))
-            .map(observer::findStatus)
-            .filter(Objects::nonNull)
-            .mapToDouble(replica -> estimateHeapUsage(replica, moved, 0))
-            .reduce(1, Math::max);
-    return status != null
-        && estimateHeapUsage(status, moved, observer.getSourceCount(moved.id())) <= maxUsage;
-  }
-
-  /**
-   * Returns the heap that a node needs with {@code addedCount} more sources, divided by its own.
-   */
-  private double estimateHeapUsage(NodeStatus status, PartitionInfo moved, long addedCount) {
-    long otherSiteCount =
-        status.replicas().stream()
-            .filter(replica ->
-                PartitionInfo.getSiteIndex(replica.groupId())
-                    != PartitionInfo.getSiteIndex(moved.id()))
-            .mapToLong(ReplicaStatus::sourceCount)
-            .sum();
-    long sourceCount =
-        otherSiteCount + sourceCountsByNode.getOrDefault(status.node().name(), 0L) + addedCount;
-    return (double)
-            HeapCheck.computeRequiredBytes(
-                new HeapCheck.ActorCounts(sourceCount, 0),
-                Objects.requireNonNull(map).getSettings())
-        / status.maxHeapBytes();
+  @Override
+  public boolean fitsHeap(PartitionInfo moved, String target) {
+    return PartitionInfo.isCatalog(moved.id())
+        || Objects.requireNonNull(heapForecast).fitsReplica(moved, target)
+        || refuseMove(moved, target, "exceed its heap; raise -Xmx");
   }
 
   /** Returns false, and logs {@code problem} at a limited rate. */
@@ -134,11 +101,7 @@ final class CapacityGuard implements ReplicaMoveGuard {
   @Override
   public void recordMove(PartitionInfo moved, String target) {
     getForecast().addMove(moved, target);
-    addSources(target, moved);
-  }
-
-  private void addSources(String nodeName, PartitionInfo partition) {
-    sourceCountsByNode.merge(nodeName, observer.getSourceCount(partition.id()), Long::sum);
+    Objects.requireNonNull(heapForecast).addReplica(moved, target);
   }
 
   private boolean isRecent(Report report) {

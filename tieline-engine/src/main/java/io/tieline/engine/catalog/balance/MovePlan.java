@@ -122,7 +122,7 @@ final class MovePlan {
   /**
    * Returns the node that should join {@code remaining} in a group. One that already shares a group
    * with all of them comes first, so that a replica set stays one set. A drain, whose command has
-   * compared the quotas itself, takes a node that the guard refuses if there is no other.
+   * compared the quotas itself, needs only a node with enough heap if the guard allows no other.
    */
   @Nullable String findSpare(
       PartitionInfo group, List<String> remaining, Predicate<String> eligible) {
@@ -153,7 +153,12 @@ final class MovePlan {
     return candidates.stream()
         .filter(name -> guard.allowsMove(addReplica(group, remaining, name), name))
         .findFirst()
-        .orElse(draining && !candidates.isEmpty() ? candidates.getFirst() : null);
+        .or(() ->
+            candidates.stream()
+                .filter(
+                    name -> draining && guard.fitsHeap(addReplica(group, remaining, name), name))
+                .findFirst())
+        .orElse(null);
   }
 
   private static PartitionInfo addReplica(

@@ -1,6 +1,7 @@
 package io.tieline.engine.partition.replica;
 
 import io.tieline.engine.partition.change.ArchiveKey;
+import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -34,6 +35,19 @@ public final class RetainedExports {
 
   public byte @Nullable [] findRecord(ArchiveKey key) {
     return records.get(key);
+  }
+
+  /** Returns the size of the exports to other sites. */
+  public long countCrossSiteBytes() {
+    return records.entrySet().stream()
+        .filter(entry -> crossesSites(entry.getKey()))
+        .mapToLong(entry -> entry.getValue().length)
+        .sum();
+  }
+
+  /** Returns whether the origin and the destination of a retained export are in different sites. */
+  public static boolean crossesSites(ArchiveKey key) {
+    return new Transfer(key.partitionIds().getLast(), key.getDestinationId()).crossesSites();
   }
 
   /** Returns the last change whose exports were released, by destination. */

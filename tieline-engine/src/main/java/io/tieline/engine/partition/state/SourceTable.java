@@ -206,6 +206,10 @@ public final class SourceTable {
         typeIndex, afterId, lastId, limit, handle -> tombstoneCount == 0 || !isRemoved(handle));
   }
 
+  public int getTombstoneCount() {
+    return tombstoneCount;
+  }
+
   public long getVersion(int handle) {
     return rows[handle * stride + VERSION];
   }

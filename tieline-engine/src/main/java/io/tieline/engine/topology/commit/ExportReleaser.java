@@ -28,7 +28,11 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Releases the {@link RetainedExports} of this node's partitions once the holders of each
  * destination's standby have a checkpoint with the import. A destination without a standby only has
- * to finish the change. Above a limit, the exports of the oldest changes are released without that.
+ * to finish the change.
+ *
+ * <p>Above a limit, the oldest exports within the site are released without that, since a holder
+ * accepts the origin's checkpoint only with the destination's. Nothing orders the copies of two
+ * sites, so an export to another site always waits, and {@link GrowthLimits} bounds those.
  */
 public final class ExportReleaser {
   private static final long CHECK_INTERVAL_NS = 4_000_000_000L;
@@ -46,6 +50,11 @@ public final class ExportReleaser {
     this.host = host;
     this.partitions = partitions;
     timer = loop.createTimer(this::releaseExports);
+  }
+
+  /** Applies to a partition's exports within its site, and separately to those to other sites. */
+  static int getMaxRetainedBytes(EventLoop loop) {
+    return loop.varyConstant(MAX_RETAINED_BYTES, 1 << 20, 1 << 21);
   }
 
   /** Call this when a topology change has advanced, or this node's ownership has changed. */
@@ -73,7 +82,8 @@ public final class ExportReleaser {
     Map<Integer, CompletableFuture<List<StandbyReport>>> reportsBySite = new HashMap<>();
     for (int partitionId : host.listPartitionIds()) {
       List<ArchiveKey> keys = listKeys(partitionId);
-      releaseExcessExports(partitionId, keys);
+      releaseExcessExports(
+          partitionId, keys.stream().filter(key -> !RetainedExports.crossesSites(key)).toList());
       for (SiteMap site : map.getSites()) {
         List<ArchiveKey> siteKeys =
             keys.stream()
@@ -107,7 +117,7 @@ public final class ExportReleaser {
       return;
     }
     RetainedExports exports = state.getChange().getRetainedExports();
-    long remainingBytes = loop.varyConstant(MAX_RETAINED_BYTES, 1 << 20, 1 << 21);
+    long remainingBytes = getMaxRetainedBytes(loop);
     List<ArchiveKey> excessKeys = new ArrayList<>();
     for (ArchiveKey key : keys.reversed()) {
       remainingBytes -= Objects.requireNonNull(exports.findRecord(key)).length;
