@@ -61,6 +61,12 @@ final class IdentityRow {
   /** The record is a {@link KeyGap}. */
   static final long HAS_GAP = 1L << 56;
 
+  /**
+   * A writer without a feed has delivered the last complete event, which was not current. It is
+   * outside {@link #FLAG_MASK}, so the next such shown event clears it.
+   */
+  static final long HELD_WITHOUT_FEED = 1L << 57;
+
   static final long FLAG_MASK = ((1L << LAG_SHIFT) - 1) | HAS_PARTIAL_TIME | HAS_GAP;
   static final long RECORD_MASK = FLAG_MASK & -HAS_PROBATION;
 

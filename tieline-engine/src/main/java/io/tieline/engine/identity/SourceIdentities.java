@@ -16,6 +16,7 @@ import static io.tieline.engine.identity.IdentityRow.HAS_OFFSET;
 import static io.tieline.engine.identity.IdentityRow.HAS_PARTIAL_TIME;
 import static io.tieline.engine.identity.IdentityRow.HAS_PROBATION;
 import static io.tieline.engine.identity.IdentityRow.HAS_RESTART;
+import static io.tieline.engine.identity.IdentityRow.HELD_WITHOUT_FEED;
 import static io.tieline.engine.identity.IdentityRow.LAG_SHIFT;
 import static io.tieline.engine.identity.IdentityRow.LIVE;
 import static io.tieline.engine.identity.IdentityRow.MAX_LAG_MS;
@@ -199,6 +200,16 @@ public final class SourceIdentities {
   public long getClockLagMs(int handle) {
     long lagMs = (getValue(handle, FLAGS) >>> LAG_SHIFT) & MAX_LAG_MS;
     return hasFlag(handle, HAS_EVENT) && lagMs < MAX_LAG_MS ? lagMs : Long.MAX_VALUE;
+  }
+
+  /** Call this after a writer without a feed has delivered a complete event that is held. */
+  public void markHeldWithoutFeed(int handle) {
+    rows[handle * ROW_LENGTH + FLAGS] |= HELD_WITHOUT_FEED;
+  }
+
+  /** Returns whether the last complete event has that mark, and a time after {@code unixMs}. */
+  public boolean isHeldWithoutFeedSince(int handle, long unixMs) {
+    return hasFlag(handle, HELD_WITHOUT_FEED) && getValue(handle, SHOWN_UNIX_MS) > unixMs;
   }
 
   /** Records {@code timeMs} for {@link #getAmbiguousEventMs}, until the next current event. */

@@ -67,7 +67,9 @@ final class SourceCaptureReader {
     int handle = capture.handle();
     Run run = capture.run();
     SourceStates states = batch.getSourceStates(run.condition());
-    if (graph.getSources().isRemoved(handle) || states.containsSource(handle) == run.starts()) {
+    if (graph.getSources().isRemoved(handle)
+        || graph.getRecording().getCaptures().isCanceled(capture)
+        || states.containsSource(handle) == run.starts()) {
       return;
     }
     ActorAddress view = graph.getViews().getNode(graph.getSources().getView(handle)).address();

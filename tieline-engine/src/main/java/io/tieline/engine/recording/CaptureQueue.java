@@ -7,10 +7,13 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,11 +66,15 @@ public final class CaptureQueue {
   private static final class QueuedSources {
     int[] counts = new int[0];
     final BitSet states = new BitSet();
+
+    /** By handle: the last capture, if {@link CaptureQueue#cancelEnd} may apply to it. */
+    final Int2ObjectHashMap<Capture> cancelableEnds = new Int2ObjectHashMap<>();
   }
 
   private final ArrayDeque<Capture> captures = new ArrayDeque<>();
   private final Map<String, QueuedSources> queuedSources = new HashMap<>();
   private final Map<ActorAddress, Run> lastRuns = new HashMap<>();
+  private final Set<Capture> canceledEnds = new HashSet<>();
   private long maxBytes = DEFAULT_MAX_BYTES;
   private long byteCount;
   private long lastVersion;
@@ -130,8 +137,10 @@ public final class CaptureQueue {
 
   /**
    * {@code nowMs} is the time of the entry {@code version}, and {@code unixMs} that of the event.
+   * {@code cancelable} is true for the end of a period that only a delay has caused.
    */
-  public void addCapture(long version, long nowMs, int handle, long unixMs, Run run) {
+  public void addCapture(
+      long version, long nowMs, int handle, long unixMs, Run run, boolean cancelable) {
     if (byteCount >= maxBytes) {
       recordOverflow(version, nowMs);
     }
@@ -150,6 +159,33 @@ public final class CaptureQueue {
     }
     queued.counts[handle]++;
     queued.states.set(handle, run.starts());
+    if (cancelable) {
+      queued.cancelableEnds.put(handle, captures.getLast());
+    } else {
+      queued.cancelableEnds.remove(handle);
+    }
+  }
+
+  /**
+   * Continues a period instead of starting another, if the source's last capture is a cancelable
+   * end from {@code minEndMs} on. No owner has proposed a capture of the present {@code version}.
+   *
+   * @return whether it has canceled an end
+   */
+  public boolean cancelEnd(long version, String condition, int handle, long minEndMs) {
+    QueuedSources queued = queuedSources.get(condition);
+    Capture end = queued == null ? null : queued.cancelableEnds.remove(handle);
+    if (queued == null || end == null || end.version() != version || end.unixMs() < minEndMs) {
+      return false;
+    }
+    canceledEnds.add(end);
+    queued.states.set(handle);
+    return true;
+  }
+
+  /** Such a capture keeps its position, but causes no transition. */
+  public boolean isCanceled(Capture capture) {
+    return !canceledEnds.isEmpty() && canceledEnds.contains(capture);
   }
 
   /** Removes the captures up to {@code logged}. */
@@ -158,8 +194,13 @@ public final class CaptureQueue {
         && logged.includesCapture(captures.element().version(), captures.element().ordinal())) {
       Capture capture = captures.remove();
       byteCount -= capture.byteCount();
-      Objects.requireNonNull(queuedSources.get(capture.run().condition()))
-          .counts[capture.handle()]--;
+      QueuedSources queued = Objects.requireNonNull(queuedSources.get(capture.run().condition()));
+      if (--queued.counts[capture.handle()] == 0) {
+        queued.cancelableEnds.remove(capture.handle());
+      }
+      if (isCanceled(capture)) {
+        canceledEnds.remove(capture);
+      }
     }
     if (captures.isEmpty()) {
       lastRuns.clear();

@@ -176,8 +176,21 @@ class SparseMeterOutageTest {
     cluster.save("billing", measureReading(NULL, NULL));
     confirmForMs("billing", 500);
     cluster.runForMs(61_000);
+    assertCounts(1, 0);
+    // The writer of its power has stopped by now.
+    cluster.save("billing", measureReading(NULL, NULL));
+    confirmForMs("billing", 500);
+    cluster.runForMs(61_000);
+    assertCounts(0, 1);
+  }
 
-    assertDarkAsKnownIssue();
+  @Test
+  void anEnergyReadingTakesAMeterWhosePowerAFeedHasBackfilled() {
+    cluster.commitBatch(0, cluster.submit(0, FIRST_INSTANCE, true, measureReading(100, 230_000)));
+    cluster.save(FIRST_INSTANCE, measureReading(NULL, NULL));
+    confirmForMs(FIRST_INSTANCE, 500);
+    cluster.runForMs(61_000);
+    assertCounts(0, 1);
   }
 
   @Test
@@ -189,10 +202,6 @@ class SparseMeterOutageTest {
     cluster.save(FIRST_INSTANCE, measureWithClockError(0, 0, -3_600_000, false));
     confirmForMs(FIRST_INSTANCE, 2_000);
 
-    assertDarkAsKnownIssue();
-  }
-
-  private void assertDarkAsKnownIssue() {
     Map<String, ?> value = cluster.read("transformer/T").value();
     KnownIssue.expectFailure(
         "dark meters",

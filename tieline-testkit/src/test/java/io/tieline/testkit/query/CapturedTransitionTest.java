@@ -260,6 +260,98 @@ class CapturedTransitionTest {
         .containsExactly(lastGaspMs);
   }
 
+  /** Disconnects N1's gateway, which has no feed, and returns it. */
+  private static QueuedGateway disconnectGatewayWithoutFeed(
+      OutageFixture fixture, boolean sendsMeasuredTimes) {
+    QueuedGateway gateway = new QueuedGateway(fixture.cluster, "a", "");
+    gateway.sendsMeasuredTimes = sendsMeasuredTimes;
+    fixture.gatewaysByMeter.put("N1", gateway);
+    fixture.restoreSupply("N1");
+    fixture.grid.runForMs(2_000);
+    gateway.paused = true;
+    return gateway;
+  }
+
+  private static OutageFixture createFixtureWithMeterN1() {
+    return new OutageFixture(
+        List.of("a"), PlacementLimits.DEFAULT, grid -> grid.placeMeter("N1", "T1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutageDuringADisconnectionWithoutAFeedIsLoggedOnce(boolean sendsMeasuredTimes) {
+    OutageFixture fixture = createFixtureWithMeterN1();
+    QueuedGateway gateway = disconnectGatewayWithoutFeed(fixture, sendsMeasuredTimes);
+    fixture.grid.runForMs(2_000);
+    fixture.sendLastGasp("N1");
+    fixture.grid.runForMs(15_000);
+    gateway.paused = false;
+    fixture.grid.runForMs(8_000);
+    fixture.restoreSupply("N1");
+    fixture.grid.runForMs(1_000);
+
+    List<RecordedEvent> events = fixture.listOutageEvents("meter/N1");
+    assertThat(events).hasSize(2);
+    assertThat((Long) events.getLast().value().get("duration_ms")).isBetween(23_000L, 26_000L);
+  }
+
+  @Test
+  void twoOutagesDuringADisconnectionWithoutAFeedStayTwo() {
+    OutageFixture fixture = createFixtureWithMeterN1();
+    QueuedGateway gateway = disconnectGatewayWithoutFeed(fixture, false);
+    gateway.paused = false;
+    fixture.valuesByMeter.remove("N1");
+    fixture.grid.runForMs(8_000);
+    gateway.paused = true;
+    fixture.sendReading("N1", Values.SUPPLY);
+    fixture.grid.runForMs(1_000);
+    fixture.sendLastGasp("N1");
+    fixture.grid.runForMs(15_000);
+    gateway.paused = false;
+    fixture.grid.runForMs(1_000);
+
+    assertThat(fixture.listOutageEvents("meter/N1")).hasSize(3);
+  }
+
+  /** The disconnection is logged before the backlog shows that the meter had supply in it. */
+  @Test
+  void anOutageLongAfterADisconnectionWithoutAFeedIsLoggedOnce() {
+    OutageFixture fixture = createFixtureWithMeterN1();
+    QueuedGateway gateway = disconnectGatewayWithoutFeed(fixture, true);
+    fixture.grid.runForMs(10_000);
+    fixture.sendLastGasp("N1");
+    fixture.grid.runForMs(8_000);
+    gateway.paused = false;
+    fixture.grid.runForMs(1_000);
+    List<RecordedEvent> starts = fixture.grid.listEvents("meter/N1", "outage_start");
+
+    KnownIssue.expectFailure("outages", () -> assertThat(starts).as("outages").hasSize(1));
+  }
+
+  /** Only the meter's own feed confirms a last gasp, and a moved meter has a feed of its own. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "other"})
+  void aSecondLastGaspAsBackfillSplitsNoOutage(String feed) {
+    OutageFixture fixture = new OutageFixture();
+    fixture.sendLastGasp("M11");
+    fixture.grid.runForMs(1_000);
+    EventBuffer events = new EventBuffer(3);
+    events.addEvent("M11", 0, 1_000, fixture.grid.getNowMs(), NULL, new long[] {0, 0, NULL}, 0);
+    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
+    fixture
+        .grid
+        .getOwner("T1")
+        .getNode()
+        .getIngestRouter()
+        .submit(new IngestRequest(0, events, feed, true, null, 1_000_000_000), reply::complete);
+    assertThat(fixture.cluster.waitForResult(reply).getResult(0).isSaved()).isTrue();
+    fixture.grid.runForMs(500);
+    assertThat(fixture.readField("T1", "dark_meter_count")).isOne();
+    fixture.grid.runForMs(8_000);
+
+    assertThat(fixture.listOutageEvents("meter/M11")).hasSize(1);
+  }
+
   @Test
   void aStartDoesNotPrecedeThePreviousEnd() {
     OutageFixture fixture = new OutageFixture();

@@ -204,6 +204,35 @@ class MovedOutageTest {
         () -> assertThat(unknownMs).as("unknown time of T3").isCloseTo(5_000L, within(1_000L)));
   }
 
+  /** Returns by how much a replacement of T2, whose meters are all dark, delays its outage. */
+  private static long measureDelayOfOutageStartMs(OutageFixture fixture) {
+    fixture.grid.runForMs(8_000);
+    long sinceMs = fixture.findFirstOutage().sinceUnixMs();
+    fixture.grid.placeTransformer("T9", "S1", "a");
+    OutageFixture.listMeters(2).forEach(meter -> fixture.grid.placeMeter(meter, "T9"));
+    fixture.grid.applyTopology();
+    fixture.grid.runForMs(2_000);
+    return fixture.findFirstOutage().sinceUnixMs() - sinceMs;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplacedTransformerKeepsTheStartOfItsOutage(boolean hasSmallPartitions) {
+    OutageFixture fixture = createFixture(hasSmallPartitions);
+    OutageFixture.listMeters(2).forEach(fixture::sendLastGasp);
+
+    assertThat(measureDelayOfOutageStartMs(fixture)).isBetween(-100L, 100L);
+  }
+
+  @Test
+  void aReplacedTransformerKeepsTheFirstReportOfZeroVolts() {
+    OutageFixture fixture = createFixture(false);
+    OutageFixture.listMeters(2).forEach(id -> fixture.valuesByMeter.put(id, Values.LAST_GASP));
+    long delayMs = measureDelayOfOutageStartMs(fixture);
+
+    KnownIssue.expectFailure("delay", () -> assertThat(delayMs).as("delay").isLessThan(1_000));
+  }
+
   /** T2 moves from site a to b, where it waits for T3 from site c, which is disconnected. */
   private static void moveWithLongFreeze(OutageFixture fixture, Runnable stepDuringFreeze) {
     SimulatedCluster cluster = fixture.cluster;

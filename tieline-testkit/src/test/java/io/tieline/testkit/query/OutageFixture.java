@@ -3,6 +3,13 @@ package io.tieline.testkit.query;
 import static java.util.Objects.requireNonNull;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.Query;
+import io.tieline.api.ViewType;
+import io.tieline.engine.query.Match;
+import io.tieline.engine.query.QueryRequest;
+import io.tieline.grid.actors.GridTypes;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.recording.Recording;
 import io.tieline.grid.GridApplication;
@@ -92,6 +99,19 @@ final class OutageFixture {
     return grid.listEvents(actor, "outage_start", "outage_end").stream()
         .filter(event -> event.view().equals(actor))
         .toList();
+  }
+
+  /** Returns the first row of the query {@code outages}. */
+  Match findFirstOutage() {
+    Query query = ((ViewType) GridTypes.create(Map.of()).get(1)).getQueries().getFirst();
+    QueryRequest request =
+        new QueryRequest(query.name(), query.listColumnNames(), "", Match.Rank.START, 1);
+    SimulatedNode node = cluster.listNodes().getFirst();
+    ClusterMap map = cluster.getNewestMap(node.getSite());
+    return cluster
+        .waitForResult(node.getNode().getQueryService().queryCluster(map, request))
+        .listMatches()
+        .getFirst();
   }
 
   long readField(String transformer, String field) {

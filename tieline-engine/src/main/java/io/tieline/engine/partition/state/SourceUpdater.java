@@ -369,7 +369,7 @@ final class SourceUpdater {
         sourceType.applyEvent(
             new StagedEvent(values, index, eventFieldCount), source.moveTo((int) values[index]));
         evaluator.addSource((int) values[index]);
-        captureEvent(index, true);
+        captureEvent(index, true, false);
       }
       return end;
     }
@@ -390,13 +390,13 @@ final class SourceUpdater {
     if (stopIndex == end) {
       return end;
     }
-    captureEvent(stopIndex, true);
+    captureEvent(stopIndex, true, false);
     return stopIndex + 1;
   }
 
-  private void captureEvent(int index, boolean shown) {
+  private void captureEvent(int index, boolean shown, boolean refutesSilence) {
     if (hasFormat5Rules()) {
-      capture.captureEvent(buffers.stage.values, index, shown, backfill);
+      capture.captureEvent(buffers.stage.values, index, shown, backfill, refutesSilence);
     }
   }
 
@@ -435,6 +435,11 @@ final class SourceUpdater {
     evaluator.retractSource(handle, version);
     source.moveTo(handle);
     boolean overtaken = display.isOvertaken() && effect.isShown();
+    boolean wasReporting = sources.isReporting(handle);
+    boolean wasKnownZero = effect == Effect.HELD && getType().isKnownZero(source);
+    boolean wasStopped = 
+        wasKnownZero
+            && !(wasReporting && (sources.isNotCurrent(handle) || sources.isSilent(handle)));
     // The partial event has ended a known zero that it overtook.
     long newStatus =
         selectStatus(handle, effect)
@@ -458,7 +463,11 @@ final class SourceUpdater {
     if (effect != Effect.CURRENT) {
       newStatus &= effect.isShown() ? ~SourceTable.STOPPED : -1;
       if (knownZero) {
-        newStatus = updateKnownZero(handle, event, effect, newStatus);
+        newStatus = updateKnownZero(handle, event, effect, newStatus, wasStopped);
+      } else if (effect == Effect.HELD
+          && hasFormat5Rules()
+          && SourceTable.extractFeedId(status) == FeedTable.NO_FEED) {
+        sources.identities.markHeldWithoutFeed(handle);
       }
       long ageMs = getReportAgeMs(handle, event, effect, knownZero);
       if (ageMs == 0 || ageMs < graph.getSilenceTimeoutMs(handle)) {
@@ -472,7 +481,15 @@ final class SourceUpdater {
     }
     sources.setVersion(handle, version);
     evaluator.addSource(handle);
-    captureEvent(index, effect.isShown());
+    captureEvent(
+        index,
+        effect.isShown(),
+        effect == Effect.HELD && !wasReporting && !wasKnownZero && followsWithoutPause(handle, event));
+  }
+
+  private boolean followsWithoutPause(int handle, StagedEvent event) {
+    long stepMs = event.getTimestampMs() - previousTimestampMs;
+    return stepMs >= 0 && stepMs < graph.getSilenceTimeoutMs(handle);
   }
 
   /**
@@ -530,8 +547,8 @@ final class SourceUpdater {
 
   /**
    * A partial event joins its feed like any other. It takes a source from a feed that has written a
-   * live value only as an adopter does, since it cannot confirm that value, and takes no current
-   * value from a writer without a feed.
+   * live value only as an adopter does, since it cannot confirm that value, and takes no value from
+   * a writer without a feed that is current, or has arrived within the silence timeout.
    */
   private long selectFeedOfPartialEvent(int handle, long oldStatus) {
     Feed writer = graph.getFeeds().findFeed(SourceTable.extractFeedId(status));
@@ -540,7 +557,10 @@ final class SourceUpdater {
         (oldStatus & ~(SourceTable.FEED_MASK | SourceTable.FEED_LOST))
             | graph.statuses.selectActiveStatus(handle, status);
     if (sources.getActivityMs(handle) == 0 || (feed == null && sources.isNotCurrent(handle))) {
-      return joinedStatus;
+      long timeoutStartMs = graph.getWallClockMs() - graph.getSilenceTimeoutMs(handle);
+      return feed == null && sources.identities.isHeldWithoutFeedSince(handle, timeoutStartMs)
+          ? oldStatus
+          : joinedStatus;
     }
     return writer != null
             && feed != null
@@ -551,8 +571,13 @@ final class SourceUpdater {
         : oldStatus;
   }
 
-  /** Returns the status of a source that shows a known zero after an event that is not current. */
-  private long updateKnownZero(int handle, StagedEvent event, Effect effect, long newStatus) {
+  /**
+   * Returns the status of a source that shows a known zero after an event that is not current.
+   *
+   * @param wasStopped whether an undisputed known zero preceded the event, which only repeats it
+   */
+  private long updateKnownZero(
+      int handle, StagedEvent event, Effect effect, long newStatus, boolean wasStopped) {
     if (!backfill || effect != Effect.LATE) {
       sources.recordAmbiguousEvent(handle, graph.getTimeMs());
     }
@@ -572,7 +597,7 @@ final class SourceUpdater {
     }
     boolean isSlow = graph.getExtendedTimeoutMs(handle) > 0;
     if ((confirmedStatus & NOT_CURRENT) != 0) {
-      return confirmedStatus | (isSlow ? SourceTable.STOPPED : 0);
+      return confirmedStatus | (isSlow || wasStopped ? SourceTable.STOPPED : 0);
     } else if ((confirmedStatus & SourceTable.SILENT) == 0) {
       // An earlier report must not make the source reporting once it becomes silent.
       sources.identities.clearReport(handle);

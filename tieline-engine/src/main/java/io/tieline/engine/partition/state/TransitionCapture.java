@@ -84,7 +84,7 @@ final class TransitionCapture {
           && passesTest(condition, observations.readAsReachable(handle), false)) {
         long unixMs =
             Math.max(observations.getObservedSinceMs(handle), observations.getLastEventMs(handle));
-        addCapture(condition, handle, true, unixMs);
+        addCapture(condition, handle, true, unixMs, false);
       }
     }
   }
@@ -93,8 +93,11 @@ final class TransitionCapture {
    * Call this once the event {@code index} of a stage's {@code values} is in its source's row and
    * view. A lost feed delays events, but those that it delivers prove as much as any other.
    * Backfill starts nothing: it is history.
+   *
+   * @param refutesSilence whether the event is delayed, and shows that its source had not paused
    */
-  void captureEvent(long[] values, int index, boolean shown, boolean backfill) {
+  void captureEvent(
+      long[] values, int index, boolean shown, boolean backfill, boolean refutesSilence) {
     int handle = (int) values[EventStage.HANDLES + index];
     for (SourceCondition condition : listConditions(handle)) {
       boolean contained = graph.getRecording().isCapturedInCondition(condition.name(), handle);
@@ -109,7 +112,12 @@ final class TransitionCapture {
                     values[EventStage.MEASURED_TIMES + index],
                     !contained)
                 : graph.getWallClockMs();
-        addCapture(condition, handle, !contained, unixMs);
+        CaptureQueue queue = graph.getRecording().getCaptures();
+        long minEndMs = unixMs - graph.getSettings().silentAfterMs();
+        if (contained
+            || !queue.cancelEnd(graph.getNewestVersion(), condition.name(), handle, minEndMs)) {
+          addCapture(condition, handle, !contained, unixMs, contained && refutesSilence);
+        }
       }
     }
   }
@@ -140,7 +148,7 @@ final class TransitionCapture {
     }
   }
 
-  private void addCapture(SourceCondition condition, int handle, boolean starts, long unixMs) {
+  private void addCapture(SourceCondition condition, int handle, boolean starts, long unixMs, boolean cancelable) {
     ViewTable views = graph.getViews();
     int view = sources.getView(handle);
     ActorAddress address = views.getNode(view).address();
@@ -151,6 +159,6 @@ final class TransitionCapture {
     }
     System.arraycopy(
         views.working, views.getOffset(view) + ViewTable.ROW, run.row(), 0, run.row().length);
-    queue.addCapture(graph.getNewestVersion(), graph.getWallClockMs(), handle, unixMs, run);
+    queue.addCapture(graph.getNewestVersion(), graph.getWallClockMs(), handle, unixMs, run, cancelable);
   }
 }
