@@ -49,8 +49,8 @@ From the developers' reading:
 
 Seen once, or read in the code:
 
-- A second last gasp, sent as backfill during a move, split one outage in two. So did a resend of a boot-relative reading beside a lost segment, and `acknowledge-loss`.
-- A dark meter that moves to a new transformer can get a later `since_unix_ms`. One restarted gateway was slow to adopt a moved meter.
+- A resend of a boot-relative reading beside a lost segment split one outage in two, and so did `acknowledge-loss`.
+- One restarted gateway was slow to adopt a moved meter.
 - A transformer that moves between two healthy sites during a third site's takeover gets an `unknown` rule state.
 - With kills and a split, 99 meters had an extra outage, and a follower got `gap` three times after two kills. The writer of that run had blocked for over 6 s. A meter that was added again kept its old events below its former region.
 - With HiveMQ, a PUBACK that arrives while no delivered batch is unacknowledged may never be evaluated again.

@@ -10,5 +10,5 @@ A model that compared the fixes with 0.3.0 found this regression. Power came by 
 
 **A wrong guess.** The first fix did not join a source whose value is not current. An energy-only meter with a past last gasp then joined no feed after the retirement of its own, and 4 of 40 seeds of `outages` had a false outage.
 
-**Limit.** A plain HTTP meter whose newest power reading was delayed or backfilled still joins the energy's feed, until its next current reading. If that feed then stops, the meter is unreachable instead of dark.
-A row does not record whether its held power has a running writer, and not joining is the wrong guess above. `SparseMeterOutageTest.anEnergyReadingTakesNoMeterWhosePowerWasBackfilled` is an expected failure.
+**A second case.** A plain HTTP meter whose newest power reading was delayed or backfilled still joined the energy's feed. The identity flag `HELD_WITHOUT_FEED` now marks such a value, and no partial event takes the meter while that value is within the silence timeout.
+Without that expiry, one imported power reading would keep an energy-only meter out of its feed, and each loss of the feed would be an outage. `SparseMeterOutageTest.anEnergyReadingTakesNoMeterWhosePowerWasBackfilled` tests both, and `anEnergyReadingTakesAMeterWhosePowerAFeedHasBackfilled` the backfill of a feed.

@@ -6,6 +6,16 @@
 
 **Fix.** A last gasp that is the newest reading ends the reporting, unless readings with earlier timestamps have arrived within the silence timeout.
 
-**What remains.** Without a feed, the disconnection itself is logged as an outage, [as documented](../../docs/events.md#limits). The delayed reading ends it, so the real outage is a second one.
-
 **Tests.** `RestartOrderTest.aLastGaspAtTheEndOfABacklogIsAnOutageAtOnce` and `CapturedTransitionTest.aLastGaspAtTheEndOfAFeedsBacklogIsListedAtOnce`.
+
+## Two outages for one
+
+Without a feed, the disconnection itself is logged as an outage, [as documented](../../docs/events.md#limits). The backlog's first reading ended it, and its last gasp started a second one. Without `measured_ms` both had the time of their arrival, so one outage was split in two.
+
+**Fix.** The end of a silence is cancelable if its reading is delayed, and follows the previous one within the silence timeout by the meter's clock. A last gasp in the same log entry cancels it, unless it is dated over 6 s later.
+Without that bound, an hour of supply behind a disconnected gateway would count as interrupted although `measured_ms` shows the supply.
+
+**Tests.** `CapturedTransitionTest.anOutageDuringADisconnectionWithoutAFeedIsLoggedOnce` and `twoOutagesDuringADisconnectionWithoutAFeedStayTwo`.
+
+**Open.** Beyond that bound, or if the last gasp is in a later request, the log has both outages. The first is logged 6 s after the last reading. Until the backlog arrives, a meter that has lost its supply without a last gasp has sent exactly the same requests, and a logged event cannot be withdrawn.
+`anOutageLongAfterADisconnectionWithoutAFeedIsLoggedOnce` is an expected failure.

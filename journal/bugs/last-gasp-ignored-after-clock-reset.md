@@ -10,5 +10,13 @@ A model that compared the fixes with 0.3.0 found this regression. A 15-minute me
 
 **Cost.** As in 0.3.0, a queued last gasp of an unset clock can be a known zero after an unseen restart.
 
-**Limit.** After a smaller step back without `measured_ms`, a held meter whose last gasp precedes the highest timestamp is dark only after its silence timeout. Its readings resemble [late ones from before an unseen reset](../sparse-meters.md#how-far-a-timely-reading-is-protected), whose last gasp would list a meter that has supply.
-`SparseMeterOutageTest.aLastGaspAfterASmallStepBackIsDarkAtOnce` is an expected failure.
+**Limit.** After a smaller step back without `measured_ms`, a held meter whose last gasp precedes the highest timestamp is dark only after its silence timeout. `SparseMeterOutageTest.aLastGaspAfterASmallStepBackIsDarkAtOnce` is an expected failure.
+These two histories send the same three requests, 2 s apart:
+
+| Request | The meter is dark | The meter has supply |
+|---|---|---|
+| Sequence 1, the correct time | Its present reading | Its first reading after an outage of an hour, which has reset its counter |
+| Sequence 2, an hour earlier | Its clock has stepped back | A reading from before that outage, which a relay had queued |
+| Sequence 3, an hour earlier, 0 V | It loses its supply | That outage's last gasp |
+
+Trusting the last gasp would list the second meter, and log an outage for it, until its next report. `RestartOrderTest.aLastGaspFromBeforeAnUnseenResetIsNoKnownZero` forbids that. With `measured_ms` both histories are right.

@@ -437,7 +437,7 @@ final class SourceUpdater {
     boolean overtaken = display.isOvertaken() && effect.isShown();
     boolean wasReporting = sources.isReporting(handle);
     boolean wasKnownZero = effect == Effect.HELD && getType().isKnownZero(source);
-    boolean wasStopped = 
+    boolean wasStopped =
         wasKnownZero
             && !(wasReporting && (sources.isNotCurrent(handle) || sources.isSilent(handle)));
     // The partial event has ended a known zero that it overtook.
@@ -484,7 +484,10 @@ final class SourceUpdater {
     captureEvent(
         index,
         effect.isShown(),
-        effect == Effect.HELD && !wasReporting && !wasKnownZero && followsWithoutPause(handle, event));
+        effect == Effect.HELD
+            && !wasReporting
+            && !wasKnownZero
+            && followsWithoutPause(handle, event));
   }
 
   private boolean followsWithoutPause(int handle, StagedEvent event) {

@@ -148,7 +148,8 @@ final class TransitionCapture {
     }
   }
 
-  private void addCapture(SourceCondition condition, int handle, boolean starts, long unixMs, boolean cancelable) {
+  private void addCapture(
+      SourceCondition condition, int handle, boolean starts, long unixMs, boolean cancelable) {
     ViewTable views = graph.getViews();
     int view = sources.getView(handle);
     ActorAddress address = views.getNode(view).address();
@@ -159,6 +160,7 @@ final class TransitionCapture {
     }
     System.arraycopy(
         views.working, views.getOffset(view) + ViewTable.ROW, run.row(), 0, run.row().length);
-    queue.addCapture(graph.getNewestVersion(), graph.getWallClockMs(), handle, unixMs, run, cancelable);
+    queue.addCapture(
+        graph.getNewestVersion(), graph.getWallClockMs(), handle, unixMs, run, cancelable);
   }
 }
