@@ -10,6 +10,7 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.protocol.ingest.ResultListener;
+import io.tieline.protocol.ingest.SiteProgress;
 import io.tieline.transport.NettyLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,9 +21,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,9 +51,31 @@ public final class EventWriter implements AutoCloseable {
 
   static {
     WriterFilters.setAccessor(EventWriter::setFilter);
-    WriterFeeds.setAccessor(writer ->
-        CompletableFuture.runAsync(
-            writer.stream::reportDroppedEvents, writer.loop.getLoop()::execute));
+    WriterFeeds.setAccessor(new FeedAccessor());
+  }
+
+  private static final class FeedAccessor implements WriterFeeds.Accessor {
+    @Override
+    public Future<?> restartFeed(EventWriter writer) {
+      return CompletableFuture.runAsync(
+          writer.stream::reportDroppedEvents, writer.loop.getLoop()::execute);
+    }
+
+    @Override
+    public void setSiteWatermarks(EventWriter writer, IntToLongFunction watermarks) {
+      writer.loop.getLoop().execute(() -> writer.stream.setSiteWatermarks(watermarks));
+    }
+
+    @Override
+    public CompletableFuture<List<SiteProgress>> readProgress(EventWriter writer, int siteCount) {
+      long writtenCount = writer.staging.getWrittenCount();
+      return CompletableFuture.supplyAsync(
+          () ->
+              !writer.stream.isClosed() && writer.staging.transferEventsUpTo(writtenCount)
+                  ? IntStream.range(0, siteCount).mapToObj(writer.stream::computeProgress).toList()
+                  : List.of(),
+          writer.loop.getLoop()::execute);
+    }
   }
 
   private final ClientLoop loop;

@@ -1,17 +1,22 @@
 package io.tieline.connectors;
 
+import io.tieline.csv.CsvException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,13 +33,15 @@ import org.slf4j.LoggerFactory;
  * This feed therefore waits for a new or empty partition until it has records and another feed, and
  * then starts a new instance, which confirms none of the earlier values.
  *
- * <p>A record without a key says nothing about the partition of its meter's next one. After such a
- * record this feed always waits for every partition.
+ * <p>A record says nothing about the partition of its meter's next one if it has no key, or another
+ * than that meter had before. After such a record this feed always waits for every partition, but
+ * for each site only up to the {@link SiteOffsets} of that site.
  */
 final class KafkaLagMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaLagMonitor.class);
   private static final String FEED_KEY = " feed=";
   private static final int MAX_SAMPLE_COUNT = 64;
+  private static final int MAX_KEY_COUNT = 4_096;
   private static final long WARNING_DELAY_NS = 5_000_000_000L;
 
   private final KafkaSource.Options options;
@@ -57,7 +64,11 @@ final class KafkaLagMonitor {
   /** The partitions in which a sample has found records. */
   private final Set<TopicPartition> usedPartitions = new HashSet<>();
 
+  /** The hash of the record key of each of the first sources. */
+  private final Map<String, Integer> keyHashesById = new HashMap<>();
+
   private Map<TopicPartition, OffsetAndMetadata> groupOffsets = Map.of();
+  private FeedMarks marks = new FeedMarks(Long.MIN_VALUE, List.of());
   private boolean unkeyed;
 
   KafkaLagMonitor(KafkaSource.Options options, String feed, long silentAfterMs) {
@@ -106,16 +117,29 @@ final class KafkaLagMonitor {
     }
   }
 
-  /** Must precede the write of a record that has no key. */
-  void recordMissingKey() {
-    if (!unkeyed && !options.partitions().isEmpty()) {
+  /** Must precede the write of an event of {@code id} from a record with {@code key}. */
+  void recordKey(String id, byte @Nullable [] key) {
+    if (unkeyed || options.partitions().isEmpty()) {
+      return;
+    }
+    Integer formerHash = keyHashesById.get(id);
+    if (key == null || (formerHash != null && formerHash != Arrays.hashCode(key))) {
       unkeyed = true;
       // These may lack the partitions of other processes.
       pendingSamples.clear();
       LOGGER.warn(
-          "a record of {} has no key, so this feed is behind whenever the source of any partition is; key the records by meter",
-          options.topic());
+          "a record of {} in {} has {}, so this feed is behind whenever the source of any partition is; key the records by meter",
+          CsvException.quoteText(id),
+          options.topic(),
+          key == null ? "no key" : "another key than an earlier one");
+    } else if (formerHash == null && keyHashesById.size() < MAX_KEY_COUNT) {
+      keyHashesById.put(id, Arrays.hashCode(key));
     }
+  }
+
+  /** Returns whether a source's records may be in any partition. */
+  boolean isUnkeyed() {
+    return unkeyed;
   }
 
   /** Returns whether the feed has stopped waiting for a new partition, and so must restart. */
@@ -143,38 +167,87 @@ final class KafkaLagMonitor {
   }
 
   /**
-   * Returns the newest mark, not returned before, whose records are all written.
+   * Returns the newest marks whose records are all written, if one of them has advanced.
    *
    * @param positions for each assigned partition, the offset below which all is written
    */
-  OptionalLong pollFeedMark(Map<TopicPartition, Long> positions) {
-    for (int index = pendingSamples.size() - 1; index >= 0; index--) {
-      KafkaProbe.Sample sample = pendingSamples.get(index);
+  Optional<FeedMarks> pollFeedMarks(Map<TopicPartition, Long> positions, long topologyRevision) {
+    long commonMark = findNewestMark(positions, this::getGroupOffset, marks.commonMark());
+    pendingSamples.removeIf(sample -> sample.mark() <= commonMark);
+    Map<TopicPartition, List<Long>> siteOffsets = new HashMap<>();
+    if (unkeyed) {
+      groupOffsets.forEach((partition, offset) ->
+          siteOffsets.put(partition, SiteOffsets.parseOffsets(offset.metadata(), topologyRevision)));
+    }
+    int siteCount =
+        siteOffsets.values().stream().map(List::size).reduce(marks.siteMarks().size(), Math::max);
+    FeedMarks formerMarks = marks;
+    marks =
+        new FeedMarks(
+            commonMark,
+            IntStream.range(0, siteCount)
+                .mapToObj(siteIndex ->
+                    findNewestMark(
+                        positions,
+                        partition -> {
+                          List<Long> offsets = siteOffsets.getOrDefault(partition, List.of());
+                          return Math.max(
+                              getGroupOffset(partition),
+                              siteIndex < offsets.size() ? offsets.get(siteIndex) : 0);
+                        },
+                        formerMarks.getSiteMark(siteIndex)))
+                .toList());
+    reportUnreadPartitions();
+    return marks.equals(formerMarks) ? Optional.empty() : Optional.of(marks);
+  }
+
+  /** {@code otherOffsets} is the offset below which another process has the results. */
+  private long findNewestMark(
+      Map<TopicPartition, Long> positions,
+      ToLongFunction<TopicPartition> otherOffsets,
+      long formerMark) {
+    for (KafkaProbe.Sample sample : pendingSamples.reversed()) {
+      if (sample.mark() <= formerMark) {
+        break;
+      }
       if (sample.endOffsets().entrySet().stream()
           .allMatch(end ->
               options.selectsPartition(end.getKey())
                   ? positions.getOrDefault(end.getKey(), -1L) >= end.getValue()
-                  : checkOtherPartition(end.getKey(), end.getValue(), sample.mark()))) {
-        pendingSamples.subList(0, index + 1).clear();
-        return OptionalLong.of(sample.mark());
+                  : !dependsOnPartition(end.getKey())
+                      || otherOffsets.applyAsLong(end.getKey()) >= end.getValue())) {
+        return sample.mark();
       }
     }
-    return OptionalLong.empty();
+    return formerMark;
   }
 
-  private boolean checkOtherPartition(TopicPartition partition, long endOffset, long mark) {
+  private long getGroupOffset(TopicPartition partition) {
     OffsetAndMetadata offset = groupOffsets.get(partition);
-    if (!dependsOnPartition(partition) || (offset == null ? 0 : offset.offset()) >= endOffset) {
-      return true;
+    return offset == null ? 0 : offset.offset();
+  }
+
+  private void reportUnreadPartitions() {
+    for (KafkaProbe.Sample sample : pendingSamples) {
+      if (pendingSamples.getLast().mark() - sample.mark() <= WARNING_DELAY_NS) {
+        return;
+      }
+      if (sample.mark() > marks.getLatestMark()) {
+        sample.endOffsets().forEach(this::reportIfUnread);
+      }
     }
-    if (pendingSamples.getLast().mark() - mark > WARNING_DELAY_NS
+  }
+
+  private void reportIfUnread(TopicPartition partition, long endOffset) {
+    if (!options.selectsPartition(partition)
+        && dependsOnPartition(partition)
+        && getGroupOffset(partition) < endOffset
         && reportedPartitions.add(partition)) {
       LOGGER.warn(
           "{} has records that no source of the group {} has read; this feed is behind until one does",
           partition,
           options.group());
     }
-    return false;
   }
 
   /**

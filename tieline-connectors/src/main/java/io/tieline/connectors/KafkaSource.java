@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -113,6 +114,7 @@ public final class KafkaSource implements Source {
   private final LongSupplier wallClock;
   private final LossReplayer replayer;
   private final TopologyVersionPoller versionPoller;
+  private final SiteOffsets siteOffsets;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
 
   /**
@@ -152,9 +154,14 @@ public final class KafkaSource implements Source {
     this.originGroup = originGroup;
     this.options = options;
     this.sink = sink;
-    replayer = new LossReplayer(sink, () -> KafkaClients.createConsumer(options));
+    replayer = new LossReplayer(sink, () -> KafkaClients.createConsumer(options), this::recordKey);
     versionPoller = new TopologyVersionPoller(sink::readTopologyVersion);
+    siteOffsets = new SiteOffsets(sink::readProgress);
     monitor = createMonitor(options, sink);
+  }
+
+  private void recordKey(String id, byte @Nullable [] key) {
+    monitor.recordKey(id, key);
   }
 
   private static KafkaLagMonitor createMonitor(Options options, MessageSink sink) {
@@ -222,6 +229,7 @@ public final class KafkaSource implements Source {
       nextOffsets.clear();
       divergentOffsets.clear();
       unansweredRuns.clear();
+      siteOffsets.discardOffsets();
       replayer.close();
       monitor = createMonitor(options, sink);
       sink.restartFeed();
@@ -348,7 +356,7 @@ public final class KafkaSource implements Source {
           sink.restartFeed();
         }
         if (accepting) {
-          monitor.pollFeedMark(positions).ifPresent(sink::advanceFeed);
+          monitor.pollFeedMarks(positions, sink.getStableRevision()).ifPresent(sink::advanceFeed);
           if (!hasMoreRecords || System.nanoTime() - replayedNs >= MAX_REPLAY_PAUSE_NS) {
             replayer.replayRecords(positions);
             replayer.getNextOffsets().forEach(this::adoptRecordEpoch);
@@ -418,6 +426,9 @@ public final class KafkaSource implements Source {
               }
             });
       }
+      if (monitor.isUnkeyed()) {
+        siteOffsets.updateOffsets(positions, sink.getStableRevision());
+      }
       commitOffsets(consumer);
       return records.count();
     } catch (TimeoutException exception) {
@@ -432,6 +443,7 @@ public final class KafkaSource implements Source {
       if (exception instanceof LogTruncationException truncation) {
         divergentOffsets.putAll(truncation.divergentOffsets());
       }
+      siteOffsets.discardOffsets();
       positions.keySet().removeAll(exception.partitions());
       nextOffsets.keySet().removeAll(exception.partitions());
       KafkaClients.resetPositions(consumer, exception)
@@ -482,25 +494,26 @@ public final class KafkaSource implements Source {
     long firstCurrentOffset =
         monitor.findFirstCurrentOffset(partition, EventWriter.createFeedMark());
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (record.key() == null && record.value() != null) {
-        monitor.recordMissingKey();
-      }
       MessageAge age =
           record.offset() >= firstCurrentOffset ? MessageAge.CURRENT : MessageAge.BACKLOG;
-      writeRecord(sink, partition, record, age, replay, delivery);
+      writeRecord(sink, partition, record, age, replay, delivery, this::recordKey);
     }
     delivery.removeReference();
     positions.put(partition, endOffset);
   }
 
-  /** Writes a record that this process reads for the first time. */
+  /**
+   * Writes a record that this process reads for the first time. {@code keyListener} gets each
+   * event's source id and the record's key.
+   */
   static void writeRecord(
       MessageSink sink,
       TopicPartition partition,
       ConsumerRecord<byte[], byte[]> record,
       MessageAge age,
       PartitionReplay replay,
-      Delivery delivery)
+      Delivery delivery,
+      BiConsumer<String, byte @Nullable []> keyListener)
       throws IOException, InterruptedException {
     long offset = record.offset();
     if (record.value() != null) {
@@ -508,7 +521,10 @@ public final class KafkaSource implements Source {
           record.value(),
           Objects.requireNonNullElse(record.key(), EventReader.NO_KEY),
           age,
-          id -> !replay.removals.precedesRemoval(id, offset),
+          id -> {
+            keyListener.accept(id, record.key());
+            return !replay.removals.precedesRemoval(id, offset);
+          },
           delivery,
           () -> partition + " offset " + offset);
     }
@@ -585,6 +601,8 @@ public final class KafkaSource implements Source {
                   + replay.markOffset(System.currentTimeMillis(), safe.offset())
                   + KafkaTopic.formatOrigin(sink.getOrigin()));
     });
+    siteOffsets.recordSafeOffsets(offsets, positions);
+    offsets.replaceAll(siteOffsets::appendMetadata);
     return offsets;
   }
 

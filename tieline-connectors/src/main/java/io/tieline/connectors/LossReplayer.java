@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -49,6 +50,7 @@ final class LossReplayer implements AutoCloseable {
   private record PendingPoll(Set<TopicPartition> partitions, long startNs) {}
 
   private final MessageSink sink;
+  private final BiConsumer<String, byte @Nullable []> keyListener;
   private final Supplier<KafkaConsumer<byte[], byte[]>> consumerFactory;
   private final Map<TopicPartition, PartitionReplay> replays = new HashMap<>();
 
@@ -59,7 +61,9 @@ final class LossReplayer implements AutoCloseable {
 
   private @Nullable KafkaConsumer<byte[], byte[]> consumer;
 
-  LossReplayer(MessageSink sink, Supplier<KafkaConsumer<byte[], byte[]>> consumerFactory) {
+  /** {@code keyListener} is that of {@link KafkaSource#writeRecord}. */
+  LossReplayer(MessageSink sink, Supplier<KafkaConsumer<byte[], byte[]>> consumerFactory, BiConsumer<String, byte @Nullable []> keyListener) {
+    this.keyListener = keyListener;
     this.sink = sink;
     this.consumerFactory = consumerFactory;
   }
@@ -251,7 +255,7 @@ final class LossReplayer implements AutoCloseable {
         long offset = record.offset();
         if (replay.isSkipped(offset)) {
           KafkaSource.writeRecord(
-              sink, partition, record, MessageAge.SKIPPED, replay, firstDelivery);
+              sink, partition, record, MessageAge.SKIPPED, replay, firstDelivery, keyListener);
         } else if (range != null && offset < range.endOffset() && record.value() != null) {
           // A later record must arrive as a current one.
           sink.replayMessage(

@@ -25,6 +25,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.protocol.ingest.ResultListener;
+import io.tieline.protocol.ingest.SiteProgress;
 import io.tieline.protocol.ingest.SourceReport.Warning;
 import io.tieline.runtime.wire.MalformedDataException;
 import java.io.IOException;
@@ -44,6 +45,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +97,7 @@ public final class MessageSink implements AutoCloseable {
   /** When an event of a backlog was last written or answered. */
   private volatile long backlogProgressNs;
 
+  private volatile FeedMarks feedMarks = FeedMarks.UNLIMITED;
   private @Nullable SkippedZeros skippedZeros;
   private long nextEventNumber;
   private long delayedKnownZeroCount;
@@ -158,6 +161,7 @@ public final class MessageSink implements AutoCloseable {
                     new RemovalQuery(
                         ActorRemoval.includeEarlierChanges(versions), versions, List.of())),
             prover);
+    WriterFeeds.setSiteWatermarks(writer, siteIndex -> feedMarks.getSiteMark(siteIndex));
     WriterFilters.setFilter(writer, this::checkDelayedEvents);
     WriterFilters.setFilter(backfillWriter, this::checkDelayedEvents);
   }
@@ -208,6 +212,29 @@ public final class MessageSink implements AutoCloseable {
           1_000_003 * revision + 2 * site.topologyVersion() + (site.topologyStable() ? 1 : 0);
     }
     return revision & Long.MAX_VALUE;
+  }
+
+  /** Returns {@link #getTopologyRevision}, unless a change is running. */
+  long getStableRevision() {
+    long revision = getTopologyRevision();
+    return client.getMap().getSites().stream().allMatch(SiteMap::topologyStable)
+        ? revision
+        : SiteOffsets.UNSTABLE_REVISION;
+  }
+
+  /**
+   * Returns the progress of the messages so far by site index; nothing while some of their events
+   * have not reached the client's streams.
+   */
+  Future<List<SiteProgress>> readProgress() {
+    int siteCount = skippedZeros == null ? client.getMap().getSites().size() : 0;
+    return WriterFeeds.readProgress(writer, siteCount)
+        .thenCombine(
+            WriterFeeds.readProgress(backfillWriter, siteCount),
+            (current, backfill) ->
+                IntStream.range(0, Math.min(current.size(), backfill.size()))
+                    .mapToObj(index -> current.get(index).mergeWith(backfill.get(index)))
+                    .toList());
   }
 
   /** Returns the topology version of each site, by site index. */
@@ -567,6 +594,12 @@ public final class MessageSink implements AutoCloseable {
     if (refusedEvents.isEmpty()) {
       writer.advanceFeed(mark);
     }
+  }
+
+  /** Like {@link #advanceFeed(long)}, where messages at other processes hold back some sites. */
+  void advanceFeed(FeedMarks marks) {
+    feedMarks = marks;
+    advanceFeed(marks.getLatestMark());
   }
 
   void flushEvents() throws InterruptedException {

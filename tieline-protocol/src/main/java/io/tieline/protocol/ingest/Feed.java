@@ -1,6 +1,7 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -140,7 +141,9 @@ final class Feed implements PartitionQueue.TokenListener {
         queue.requestToken(key, this);
       }
       for (Token token : partition.pending) {
-        if (token.barrierNs == Long.MAX_VALUE && watermarkNs > token.receivedNs) {
+        if (token.barrierNs == Long.MAX_VALUE
+            && watermarkNs > token.receivedNs
+            && precedesSiteWatermarks(token, PartitionInfo.getSiteIndex(queue.partitionId))) {
           token.barrierNs = nowNs;
         }
       }
@@ -149,6 +152,15 @@ final class Feed implements PartitionQueue.TokenListener {
       }
       confirmTransitTokens(queue, partition.pendingInTransit);
     }
+  }
+
+  private boolean precedesSiteWatermarks(Token token, int siteIndex) {
+    for (IngestStream stream : streams) {
+      if (stream.getSiteWatermarkNs(siteIndex) <= token.receivedNs) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -234,7 +246,8 @@ final class Feed implements PartitionQueue.TokenListener {
   private void confirmTransitTokens(PartitionQueue queue, ArrayDeque<Token> pending) {
     while (!pending.isEmpty() && pending.element().barrierNs != Long.MAX_VALUE) {
       Token token = pending.element();
-      if (!streams.stream().allMatch(stream -> stream.hasResultsUpTo(token.barrierNs))) {
+      if (!precedesSiteWatermarks(token, SourceLocator.ANY_SITE)
+          || !streams.stream().allMatch(stream -> stream.hasResultsUpTo(token.barrierNs))) {
         return;
       }
       pending.remove();

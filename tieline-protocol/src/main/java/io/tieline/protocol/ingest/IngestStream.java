@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,13 @@ public final class IngestStream {
   private final List<Lane> lanes = new ArrayList<>();
   private Lane[] lanesByQueueIndex = new Lane[0];
   private LongSupplier watermark = () -> Long.MAX_VALUE;
+  private IntToLongFunction siteWatermarks = siteIndex -> Long.MAX_VALUE;
   private long pendingCount;
   private int refusedCount;
   private boolean closed;
+
+  /** Whether {@link #computeProgress} is in use, for which backfill holds back sites too. */
+  private boolean reportsProgress;
 
   IngestStream(
       IngestRouter router, int typeIndex, String feed, boolean backfill, ResultListener listener) {
@@ -210,10 +215,14 @@ public final class IngestStream {
   void recordRefusal(Lane lane, int source) {
     lane.refusalNs = router.loop.getNowNs();
     OutdatedRoutes routes = verifier.getOutdatedRoutes();
-    if (!feed.isEmpty() && !backfill && routes.isUnconfirmed(source)) {
+    if (holdsBackFeeds() && routes.isUnconfirmed(source)) {
       verifier.verifyRoutes(lane.queue, new int[] {source}, 1);
       recordRefusal(siteIndex -> routes.isAbsent(source, siteIndex));
     }
+  }
+
+  boolean holdsBackFeeds() {
+    return !feed.isEmpty() && (!backfill || reportsProgress);
   }
 
   /** Records the refusal of an event whose source may be in any site but {@code absentSites}. */
@@ -236,11 +245,32 @@ public final class IngestStream {
    * {@link Long#MIN_VALUE} if none was.
    */
   long findRefusalNs(PartitionQueue queue) {
-    int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
     Lane lane = findLane(queue.queueIndex);
     return Math.max(
         lane == null ? Long.MIN_VALUE : lane.refusalNs,
-        siteIndex < siteRefusalTimesNs.length ? siteRefusalTimesNs[siteIndex] : Long.MIN_VALUE);
+        getSiteRefusalNs(PartitionInfo.getSiteIndex(queue.partitionId)));
+  }
+
+  private long getSiteRefusalNs(int siteIndex) {
+    return siteIndex < siteRefusalTimesNs.length ? siteRefusalTimesNs[siteIndex] : Long.MIN_VALUE;
+  }
+
+  /** Like a confirmation, the result ignores events that are in transit or in a lost range. */
+  public SiteProgress computeProgress(int siteIndex) {
+    reportsProgress = true;
+    locator.restartOutdatedLookups();
+    long oldestNs = locator.findOldestNs(siteIndex);
+    long lastRefusalNs = getSiteRefusalNs(siteIndex);
+    for (Lane lane : lanes) {
+      if (PartitionInfo.getSiteIndex(lane.queue.partitionId) == siteIndex) {
+        oldestNs = Math.min(oldestNs, lane.findOldestFeedNs());
+        lastRefusalNs = Math.max(lastRefusalNs, lane.refusalNs);
+      } else if (lane.mayHaveSourceInSite(siteIndex)) {
+        oldestNs = Math.min(oldestNs, lane.findOldestFeedNs());
+        lane.queue.holdsBackOtherSite = true;
+      }
+    }
+    return new SiteProgress(router.loop.getNowNs(), oldestNs, lastRefusalNs);
   }
 
   /**
@@ -250,6 +280,14 @@ public final class IngestStream {
    */
   public void setWatermark(LongSupplier watermark) {
     this.watermark = watermark;
+  }
+
+  /**
+   * Limits the watermark by site index, for a gateway whose sources also have events at other
+   * gateways. An index that no site has stands for all sites.
+   */
+  public void setSiteWatermarks(IntToLongFunction siteWatermarks) {
+    this.siteWatermarks = siteWatermarks;
   }
 
   public void setDelayedEventFilter(DelayedEventFilter filter) {
@@ -318,6 +356,10 @@ public final class IngestStream {
 
   long getWatermarkNs() {
     return watermark.getAsLong();
+  }
+
+  long getSiteWatermarkNs(int siteIndex) {
+    return siteWatermarks.applyAsLong(siteIndex);
   }
 
   /**

@@ -196,6 +196,19 @@ final class Lane {
     return false;
   }
 
+  /** Returns whether the source of an event may be in {@code siteIndex}, which is another site. */
+  boolean mayHaveSourceInSite(int siteIndex) {
+    OutdatedRoutes routes = stream.verifier.getOutdatedRoutes();
+    if (refusedEvents != null && refusedEvents.mayHaveMoved()) {
+      return true;
+    }
+    return routes.hasRoutes()
+        && ((builder != null
+                && routes.anyMayBeInSite(
+                    siteIndex, builder.getSources(), builder.getCount(), source -> true))
+            || batches.values().stream().anyMatch(batch -> routes.mayBeInSite(siteIndex, batch)));
+  }
+
   private long findMinimum(long openNs, ToLongFunction<Batch> batchTime) {
     long resultNs = openNs;
     for (Batch batch : batches.values()) {

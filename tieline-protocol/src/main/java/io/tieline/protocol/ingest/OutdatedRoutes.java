@@ -140,22 +140,23 @@ final class OutdatedRoutes {
     }
   }
 
-  /**
-   * Returns whether a source of {@code batch} may be in the partition of {@code queue}. A result
-   * that holds for the whole site is cached.
-   */
+  /** Returns whether a source of {@code batch} may be in the partition of {@code queue}. */
   boolean mayHaveMovedTo(PartitionQueue queue, long token, Batch batch) {
-    int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
-    if (siteIndex < CACHED_SITE_COUNT) {
-      if (batch.checkedEpochs()[siteIndex] == epoch) {
-        return false;
-      }
-      if (!anyMayBeInSite(siteIndex, batch.sources(), batch.getCount(), source -> true)) {
-        batch.checkedEpochs()[siteIndex] = epoch;
-        return false;
-      }
+    return mayBeInSite(PartitionInfo.getSiteIndex(queue.partitionId), batch)
+        && mayHaveMovedTo(queue, token, batch.sources(), batch.getCount());
+  }
+
+  /** Caches a negative result. */
+  boolean mayBeInSite(int siteIndex, Batch batch) {
+    boolean cached = siteIndex < CACHED_SITE_COUNT;
+    if (cached && batch.checkedEpochs()[siteIndex] == epoch) {
+      return false;
     }
-    return mayHaveMovedTo(queue, token, batch.sources(), batch.getCount());
+    boolean result = anyMayBeInSite(siteIndex, batch.sources(), batch.getCount(), source -> true);
+    if (cached && !result) {
+      batch.checkedEpochs()[siteIndex] = epoch;
+    }
+    return result;
   }
 
   boolean mayHaveMovedTo(PartitionQueue queue, long token, int[] eventSources, int eventCount) {
@@ -166,7 +167,7 @@ final class OutdatedRoutes {
         source -> !hasLeft(source, queue, token));
   }
 
-  private boolean anyMayBeInSite(
+  boolean anyMayBeInSite(
       int siteIndex, int[] eventSources, int eventCount, IntPredicate filter) {
     BitSet absentSources = getAbsentSources(siteIndex);
     for (int index = 0; index < eventCount; index++) {

@@ -81,7 +81,7 @@ final class RefusedEvents {
     return true;
   }
 
-  private boolean mayHaveMoved() {
+  boolean mayHaveMoved() {
     return !events.isEmpty() && routeEpoch != stream.verifier.getOutdatedRoutes().getEpoch();
   }
 

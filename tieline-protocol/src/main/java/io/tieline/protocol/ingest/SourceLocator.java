@@ -285,7 +285,7 @@ final class SourceLocator {
   }
 
   private boolean hasFeedEvents(Lookup lookup) {
-    return !stream.feed.isEmpty() && !stream.isBackfill() && lookup.eventCount > 0;
+    return stream.holdsBackFeeds() && lookup.eventCount > 0;
   }
 
   private static long getSiteBit(int siteIndex) {

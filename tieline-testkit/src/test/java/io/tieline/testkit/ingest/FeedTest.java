@@ -287,6 +287,49 @@ class FeedTest {
   }
 
   @Test
+  void aSitesWatermarkHoldsBackOnlyThatSite() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(1_000, "a1", "b1");
+    long startNs = cluster.world.getTimeNs();
+    gateway.stream.setSiteWatermarks(siteIndex -> siteIndex == 0 ? Long.MAX_VALUE : Long.MIN_VALUE);
+    gateway.writeFor(2_000, "a1", "b1");
+    assertThat(local.getFeedAgeMs()).isLessThan(200);
+    assertThat(remote.feedProofNs).isLessThanOrEqualTo(startNs);
+  }
+
+  @Test
+  void backfillThatCannotBeLocatedDoesNotHoldBackTheProgressOfTheOwnSite() {
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    ScriptedGateway gateway = new ScriptedGateway(cluster, createRouter(), "gateway", true);
+    gateway.writeFor(500, "a1", "b1");
+    assertThat(gateway.stream.computeProgress(1).oldestNs()).isLessThan(Long.MAX_VALUE);
+    gateway.writeFor(5_000);
+    assertThat(gateway.stream.computeProgress(0).oldestNs()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void anEventHoldsBackTheProgressOfEachSiteThatMayHaveItsSource() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(1_000, "a1", "b2");
+    gateway.writeFor(200);
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    gateway.writeFor(2_000, "b2", "b3");
+    gateway.writeFor(200);
+    assertThat(gateway.stream.computeProgress(0).oldestNs()).isEqualTo(Long.MAX_VALUE);
+    long oldestNs = gateway.stream.computeProgress(1).oldestNs();
+    assertThat(oldestNs).isLessThan(Long.MAX_VALUE);
+
+    moveSourceToLocalPartition();
+    for (int step = 0; step < 1_000; step++) {
+      cluster.world.runFor(MS);
+      if (gateway.stream.computeProgress(0).oldestNs() == oldestNs) {
+        return;
+      }
+    }
+    throw new AssertionError("the events of b2 did not hold back its new site");
+  }
+
+  @Test
   void confirmsTheOwnSiteWhileSourcesCannotBeLocated() {
     cluster.crossSiteConditions = PathConditions.BLOCKED;
     ScriptedGateway gateway = startGateway();
