@@ -35,6 +35,7 @@ before the depth is known. PUBACKs are now remembered, and judged again at each 
 and no round could end. `isReserveLow` now starts a copying round, which needs no site and has no pause, at a quarter of it. The other three quarters hold a round's pending batches, even full ones.
 A normal round at half of it was rejected on paper, because it can wait for a site. So was writing postponed events again: one meter that is still unknown would keep the round blocked.
 
-**Left.** A single transfer above the reserve, 8 MB by default, still exhausts it. That needs transfers of bounded size, with a round's events first.
-Deferred batches are never merged or rotated. Doing so would end the pause after a restart or 750 batches, and let one site's readings pass another's.
+A transfer's size is [bounded](bugs/hivemq-withholds-messages.md), so that a burst cannot exhaust the reserve either.
+
+**Left.** Deferred batches are never merged or rotated. Doing so would end the pause after a restart or 750 batches, and let one site's readings pass another's.
 It needs a proof of arrival time per event, since a batch has only one.

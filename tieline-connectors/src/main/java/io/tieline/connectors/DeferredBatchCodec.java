@@ -16,6 +16,8 @@ final class DeferredBatchCodec {
   /** The oldest version that a broker may hold. Its events lack {@code measured_ms}. */
   private static final int MIN_VERSION = 2;
 
+  private static final int MAX_VALUE_BYTES = 11;
+
   private final String typeName;
   private final int fieldCount;
 
@@ -56,6 +58,11 @@ final class DeferredBatchCodec {
       events.remove();
     }
     return output.toByteArray();
+  }
+
+  /** Returns an upper bound on the length of {@code event} in a batch. */
+  static int computeMaxBytes(PendingEvent event) {
+    return 3 * event.id().length() + MAX_VALUE_BYTES * (5 + event.fields().length);
   }
 
   private static void writeValues(WireWriter output, long... values) {

@@ -64,7 +64,8 @@ final class UnknownBatches {
   private final Consumer<String> lossListener;
   private final int maxBatchCount;
   private final long maxBytes;
-  private final Queue<Entry> addedEntries = new ConcurrentLinkedQueue<>();
+  private final Queue<Entry> newEntries = new ConcurrentLinkedQueue<>();
+  private final Queue<Entry> roundEntries = new ConcurrentLinkedQueue<>();
   private final Map<Long, Long> revisionsByBatchId = new HashMap<>();
   private final Deque<DeferredBatches.Batch> storedBatches = new ArrayDeque<>();
   private final List<PendingEvent> postponedEvents = new ArrayList<>();
@@ -83,6 +84,9 @@ final class UnknownBatches {
 
   /** Whether a transfer has timed out since the last one that succeeded. */
   private boolean failing;
+
+  /** Whether the last transfer has reached its limit on new events. */
+  private boolean hasBacklog;
 
   private int remainingBatchCount;
   private boolean runningRound;
@@ -113,7 +117,9 @@ final class UnknownBatches {
 
   /** Returns the {@link Delivery#unknownListener} for writes at or after the revision. */
   Consumer<PendingEvent> createListener(long topologyRevision) {
-    return event -> addedEntries.add(new Entry(event, topologyRevision));
+    return event ->
+        (event.delivery().isRetry() ? roundEntries : newEntries)
+            .add(new Entry(event, topologyRevision));
   }
 
   /** Call this when the main session has connected: the second one may need a moment longer. */
@@ -156,12 +162,14 @@ final class UnknownBatches {
       requeueEvents(postponedEvents);
       postponedEvents.clear();
     }
-    if (transfer == null && addedEntries.isEmpty()) {
+    if (transfer == null && newEntries.isEmpty() && roundEntries.isEmpty()) {
       progressNs = nowNs;
       return;
     }
-    if (transfer == null && connection != null && nowNs - progressNs >= TRANSFER_INTERVAL_NS) {
-      transfer = startTransfer();
+    if (transfer == null
+        && connection != null
+        && ((hasBacklog && !mustCopy(connection)) || nowNs - progressNs >= TRANSFER_INTERVAL_NS)) {
+      transfer = startTransfer(computeMaxNewBytes(connection));
     }
     if (transfer != null && connection != null && publishBatches(transfer, connection)) {
       transfer.events().forEach(PendingEvent::finishDelivery);
@@ -171,7 +179,11 @@ final class UnknownBatches {
     } else if (isWaitingForBroker.getAsBoolean()) {
       progressNs += Math.min(nowNs - previousCallNs, nowNs - progressNs);
     } else if (nowNs - progressNs >= (failing ? 4 * TRANSFER_INTERVAL_NS : STORE_TIMEOUT_NS)) {
-      abandonEvents((transfer == null ? startTransfer() : transfer).events(), nowNs);
+      List<PendingEvent> events = new ArrayList<>(transfer == null ? List.of() : transfer.events());
+      if (transfer == null || hasBacklog) {
+        events.addAll(startTransfer(Long.MAX_VALUE).events());
+      }
+      abandonEvents(events, nowNs);
       if (connection != null) {
         connection.batches().removeUnconfirmedIds().forEach(revisionsByBatchId::remove);
       }
@@ -199,17 +211,51 @@ final class UnknownBatches {
   }
 
   private void requeueEvents(List<PendingEvent> events) {
-    events.forEach(event -> addedEntries.add(new Entry(event, NO_REVISION)));
+    events.forEach(createListener(NO_REVISION));
   }
 
-  private Transfer startTransfer() {
-    long revision = addedEntries.element().topologyRevision();
-    List<PendingEvent> events = new ArrayList<>();
-    for (Entry entry; (entry = addedEntries.poll()) != null; ) {
-      events.add(entry.event());
-      revision = entry.topologyRevision() == revision ? revision : NO_REVISION;
+  /**
+   * New events must leave room in the broker's queue for those of a round, which alone makes more.
+   * A transfer of them therefore takes a small part of that room, and less while little is left.
+   */
+  private long computeMaxNewBytes(MqttDeferralSession.Connection open) {
+    return mustCopy(open)
+        ? open.maxBatchBytes() / 4
+        : Math.max(1L, maxBatchCount / 24) * open.maxBatchBytes();
+  }
+
+  /** Takes all events of a round, and new ones until they may have {@code maxNewBytes}. */
+  private Transfer startTransfer(long maxNewBytes) {
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry; (entry = roundEntries.poll()) != null; ) {
+      entries.add(entry);
     }
-    return new Transfer(events, new ArrayDeque<>(events), revision);
+    long newBytes = 0;
+    for (Entry entry; newBytes < maxNewBytes && (entry = newEntries.poll()) != null; ) {
+      entries.add(entry);
+      newBytes += DeferredBatchCodec.computeMaxBytes(entry.event());
+    }
+    hasBacklog = newBytes >= maxNewBytes;
+    long revision = entries.isEmpty() ? NO_REVISION : entries.getFirst().topologyRevision();
+    List<PendingEvent> events = entries.stream().map(Entry::event).toList();
+    return new Transfer(
+        events,
+        new ArrayDeque<>(events),
+        entries.stream().allMatch(entry -> entry.topologyRevision() == revision)
+            ? revision
+            : NO_REVISION);
+  }
+
+  /**
+   * A round publishes before it acknowledges, so it must end before either limit on confirmations
+   * is reached: the maximum depth, or the reserve for an unknown depth.
+   */
+  private boolean mustCopy(MqttDeferralSession.Connection open) {
+    return countConfirmedBatches(open) >= maxBatchCount * 5L / 6 || open.batches().isReserveLow();
+  }
+
+  private static long countConfirmedBatches(MqttDeferralSession.Connection open) {
+    return open.batches().getDepth() - open.batches().countUnconfirmedBatches();
   }
 
   /** Returns whether every batch of {@code running} is confirmed. */
@@ -255,11 +301,9 @@ final class UnknownBatches {
       copying = false;
       nextRoundNs = nowNs + Math.min(MAX_PAUSE_NS, PAUSE_FACTOR * (nowNs - roundStartNs));
     }
-    long depth = open.batches().getDepth() - open.batches().countUnconfirmedBatches();
+    long depth = countConfirmedBatches(open);
     boolean outdated = storedRevision != topologyRevision && nowNs - nextRoundNs >= 0;
-    // A round publishes before it acknowledges, so it must end before either limit on confirmations
-    // is reached: the maximum depth, or the reserve for an unknown depth.
-    boolean mustCopy = depth >= maxBatchCount * 5L / 6 || open.batches().isReserveLow();
+    boolean mustCopy = mustCopy(open);
     if (!runningRound
         && !storedBatches.isEmpty()
         && (outdated || mustCopy || depth >= maxBatchCount / 2)) {

@@ -107,14 +107,18 @@ final class UnknownBatchesQueueTest {
     }
   }
 
+  private void addEvent(String idPrefix) {
+    batches
+        .createListener(topologyRevision)
+        .accept(
+            UnknownRecordsTest.createEvent(idPrefix + addedCount++)
+                .toBackfill(new Delivery(() -> acknowledgedCount++)));
+  }
+
   /** Each event gets a batch of its own. */
   private void addEvents(int eventCount) throws InterruptedException {
     for (int count = 0; count < eventCount; count++) {
-      batches
-          .createListener(topologyRevision)
-          .accept(
-              UnknownRecordsTest.createEvent("M" + addedCount++)
-                  .toBackfill(new Delivery(() -> acknowledgedCount++)));
+      addEvent("M");
       runSteps(5);
       assertThat(losses).isEmpty();
       assertThat(acknowledgedCount).isGreaterThanOrEqualTo(addedCount - 1);
@@ -167,11 +171,9 @@ final class UnknownBatchesQueueTest {
     assertSavesEveryEvent();
   }
 
-  @Test
-  void copiesFullInheritedBatchesDuringAnOutage() throws InterruptedException {
-    withholding = true;
+  private void inheritFullBatches(int batchCount) {
     Deque<PendingEvent> events = new ArrayDeque<>();
-    while (queuedPayloads.size() < MAX_BATCH_COUNT / 5) {
+    while (queuedPayloads.size() < batchCount) {
       while (events.size() < 5_000) {
         events.add(
             UnknownRecordsTest.createEvent("M" + addedCount++).toBackfill(new Delivery(() -> {})));
@@ -182,23 +184,33 @@ final class UnknownBatchesQueueTest {
     }
     addedCount -= events.size();
     acknowledgedCount = addedCount;
+  }
+
+  @Test
+  void copiesFullInheritedBatchesDuringAnOutage() throws InterruptedException {
+    withholding = true;
+    inheritFullBatches(MAX_BATCH_COUNT / 5);
     clusterAnswers = false;
     addEvents(300);
     assertSavesEveryEvent();
   }
 
-  /** An expected failure: one transfer that exceeds the reserve leaves no room for a round. */
-  @Test
-  void losesATransferThatExceedsTheReserveAfterAReconnection() throws InterruptedException {
+  /** The burst has about 160 batches, which exceeds the reserve and the room above 600 batches. */
+  @ParameterizedTest
+  @CsvSource({"300, true, true", "600, true, false", "620, false, false"})
+  void keepsABurstThatExceedsTheRoomInTheQueue(int smallCount, boolean reconnects, boolean answers)
+      throws InterruptedException {
     withholding = true;
-    addEvents(300);
-    reopenConnection();
-    for (int count = 0; count < 500_000; count++) {
-      batches
-          .createListener(topologyRevision)
-          .accept(UnknownRecordsTest.createEvent("N" + count).toBackfill(new Delivery(() -> {})));
+    clusterAnswers = answers;
+    addEvents(smallCount);
+    if (reconnects) {
+      reopenConnection();
+    }
+    for (int count = 0; count < 50_000; count++) {
+      addEvent("N".repeat(190));
     }
     runSteps(200);
-    assertThat(losses).anyMatch(cause -> cause.startsWith("the broker has not stored"));
+    assertThat(acknowledgedCount).isEqualTo(addedCount);
+    assertSavesEveryEvent();
   }
 }
