@@ -6,9 +6,15 @@
 
 **Fix.** A record without power is rejected while no record has had its key and the input has members that the mapping does not read. Rejecting every such record, as unmapped JSON does,
 would refuse all energy-only meters of a mixed topic, whose sender cannot add a null. With this rule they are rejected only before the first record with power, and `optional: true` prevents that.
-A misspelled pointer of an optional field cannot be told from meters that lack it, so `ingest` only names it. `ingest` rejects a last row that ends in an unquoted cell that is read.
+`ingest` rejects a last row that ends in an unquoted cell that is read.
+
+**Optional fields** follow the same rule only if the object has an unread key that resembles the mapped one (`Misspellings`). With any unread key, each restart of a source would reject the readings
+of meters without a voltage until one with a voltage arrives, and a broker does not send them again. For the same reason, keys that differ in a phase, a digit or a unit are not similar.
 
 **Cost.** A complete file without a final line break needs one. A mixed topic needs `optional: true`.
 
 **Test.** `MappedValuesTest.rejectsRecordsWhileTheKeyOfARequiredFieldHasNeverOccurred`, `IngestFilesTest.withholdsALastValueThatMayBeTruncated`.
-The optional field is open: `IngestFilesTest.aMisspelledPointerOfAnOptionalFieldSavesNoReading` is an expected failure.
+`MappedValuesTest.rejectsARecordWithAKeySimilarToThatOfAnOptionalField` and `IngestFilesTest.aMisspelledPointerOfAnOptionalFieldSavesNoReading` cover optional fields.
+
+**No fix is possible** for a pointer that resembles no key: the same mapping and input are correct for a meter that lacks the field. `ingest` names the field.
+`IngestFilesTest.aPointerOfAnOptionalFieldThatResemblesNoKeySavesNoReading` is the expected failure.

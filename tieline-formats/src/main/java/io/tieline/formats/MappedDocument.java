@@ -4,15 +4,22 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.csv.CsvException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one JSON object. One pass notes where the mapped values start in the scanner's
  * window, because a value of the envelope may follow the records that use it.
  */
 final class MappedDocument extends MappedRecord {
+  private record UnreadKey(PointerTree parent, String name) {}
+
+  private static final int MAX_UNREAD_KEY_COUNT = 1_024;
+  private static final int MAX_UNREAD_KEY_LENGTH = 256;
   private static final int ABSENT = -1;
   private static final int REPEATED = -2;
 
@@ -38,6 +45,12 @@ final class MappedDocument extends MappedRecord {
   /** Whether a record so far has had a member that the mapping does not read. */
   private boolean hasUnreadMember;
 
+  /** The indexes of the values whose mapped key resembles each of the first unread keys. */
+  private final Map<UnreadKey, List<Integer>> similarValueIndexes = new HashMap<>();
+
+  /** By value index: an unread key of the present object that resembles the mapped one. */
+  private final @Nullable String[] similarKeys;
+
   MappedDocument(EventMapping mapping, JsonScanner scanner, EventReader reader) {
     super(mapping);
     this.scanner = scanner;
@@ -45,6 +58,7 @@ final class MappedDocument extends MappedRecord {
     recordLength = FIRST_SLOT + mapping.recordSlots.size();
     envelopePositions = new int[mapping.envelopeSlotCount];
     unmatchedValues = new boolean[reader.valueNames.size()];
+    similarKeys = new String[unmatchedValues.length];
     for (int index = 0; index < unmatchedValues.length; index++) {
       unmatchedValues[index] =
           mapping.locations.get(index).stream()
@@ -81,8 +95,9 @@ final class MappedDocument extends MappedRecord {
   }
 
   /**
-   * Rejects an event that lacks a required field whose pointer may be misspelled, because it would
-   * count twice once the mapping is corrected. A special value shows that the omission is intended.
+   * Rejects an event that lacks a field whose pointer may be misspelled, because it would count
+   * twice once the mapping is corrected. For an optional field that needs a similar key. A special
+   * value shows that the omission is intended.
    */
   private void checkRequiredKeys() {
     List<EventField> fields = reader.schema.fields();
@@ -99,12 +114,61 @@ final class MappedDocument extends MappedRecord {
         missingName = field.name();
       }
     }
+    String hint = "";
+    for (int index = 0; index < similarKeys.length && missingName == null; index++) {
+      String key = similarKeys[index];
+      if (key != null && unmatchedValues[index]) {
+        missingName = reader.valueNames.get(index);
+        hint = ", but this one has " + CsvException.quoteText(key);
+      }
+    }
     if (missingName != null) {
       reader.rejectEvent(
           "no record so far has a key of "
               + missingName
+              + hint
               + "; correct its entry in the mapping, or add 'optional: true' if records may lack it");
     }
+  }
+
+  private void recordUnreadKey(UnreadKey key, EventMapping.Scope scope) {
+    List<Integer> valueIndexes = similarValueIndexes.get(key);
+    if (valueIndexes == null) {
+      if (similarValueIndexes.size() == MAX_UNREAD_KEY_COUNT) {
+        return;
+      }
+      valueIndexes = listSimilarValues(key, scope);
+      similarValueIndexes.put(key, valueIndexes);
+    }
+    for (int index : valueIndexes) {
+      similarKeys[index] = key.name();
+    }
+  }
+
+  private List<Integer> listSimilarValues(UnreadKey key, EventMapping.Scope scope) {
+    List<PointerTree> nodes =
+        key.parent().children.entrySet().stream()
+            .filter(child -> Misspellings.areSimilar(child.getKey(), key.name()))
+            .map(Map.Entry::getValue)
+            .toList();
+    return IntStream.range(0, unmatchedValues.length)
+        .filter(index ->
+            mapping.locations.get(index).stream()
+                .filter(location ->
+                    location.scope() == scope && location.isExpected() && isMeasurementKey(location))
+                .anyMatch(location ->
+                    nodes.stream().anyMatch(node -> node.containsSlot(location.index()))))
+        .boxed()
+        .toList();
+  }
+
+  private boolean hasUnmatchedValue() {
+    for (boolean unmatched : unmatchedValues) {
+      if (unmatched) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void clearRecords() {
@@ -115,6 +179,7 @@ final class MappedDocument extends MappedRecord {
   /** Consumes the object at the scanner's position, and returns false at a syntax error. */
   boolean scanObject() {
     clearRecords();
+    Arrays.fill(similarKeys, null);
     firstLineNumber = scanner.lineNumber;
     if (mapping.recordsPointer == null) {
       return scanRecord(0);
@@ -199,6 +264,11 @@ final class MappedDocument extends MappedRecord {
     hasUnreadMember |= node == null;
     if (node == null && inRecord && arrayIndex < 0) {
       reader.addIgnoredName(key);
+    }
+    if (node == null && key.length() <= MAX_UNREAD_KEY_LENGTH && hasUnmatchedValue()) {
+      recordUnreadKey(
+          new UnreadKey(parent, key),
+          inRecord ? EventMapping.Scope.RECORD : EventMapping.Scope.ENVELOPE);
     }
     return node == null ? scanner.skipValue(depth) : scanValue(node, inRecord, depth);
   }

@@ -24,6 +24,12 @@ final class PointerTree {
     return JsonPointer.compile(pointer);
   }
 
+  /** Returns whether this node or one below it has {@code otherSlot}. */
+  boolean containsSlot(int otherSlot) {
+    return slot == otherSlot
+        || children.values().stream().anyMatch(child -> child.containsSlot(otherSlot));
+  }
+
   /** Returns the node of {@code pointer}, which is created if it is new. */
   PointerTree addPointer(JsonPointer pointer) {
     return pointer.matches()

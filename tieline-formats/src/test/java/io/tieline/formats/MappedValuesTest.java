@@ -217,6 +217,34 @@ class MappedValuesTest {
         .contains("no record so far has a key of power_w");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/volts, Volts, true",
+    "/volts, volt, true",
+    "/line_voltage, lineVoltage, true",
+    "/votlage, voltage, true",
+    "/voltge, voltage, true",
+    "/meassured/u, measured, true",
+    "/volts, rssi, false",
+    "/voltage_l1, voltage_l2, false",
+    "/phaseAVoltage, phaseBVoltage, false",
+    "/voltagea, voltageb, false",
+    "/voltage_v, voltage_mv, false",
+    "/voltage_a, voltage, false"
+  })
+  void rejectsARecordWithAKeySimilarToThatOfAnOptionalField(
+      String pointer, String key, boolean rejected) throws IOException {
+    String record = "{\"id\":\"a\",\"timestamp_ms\":1,\"power_w\":2%s}\n";
+    String text = record.formatted(",\"" + key + "\":230") + record.formatted(",\"rssi\":1");
+    String mapping = "fields: {energy_wh: {pointer: " + pointer + ", optional: %b}}";
+    String event = "a[-, -, 1, 2, -]";
+    List<String> events = readFile(mapping.formatted(false), EventFormat.JSON_LINES, text);
+    assertThat(events.getFirst()).contains(rejected ? "but this one has '" + key : event);
+    assertThat(events.getLast()).isEqualTo(event);
+    assertThat(readFile(mapping.formatted(true), EventFormat.JSON_LINES, text))
+        .containsExactly(event, event);
+  }
+
   @Test
   void acceptsARecordThatOmitsARequiredFieldOnPurpose() throws IOException {
     String withoutPower = "a[-, -, 1, -, 2]";

@@ -146,13 +146,22 @@ class IngestFilesTest {
         .contains("no record has a key that the mapping gives for voltage_mv");
   }
 
-  @Test
-  void aMisspelledPointerOfAnOptionalFieldSavesNoReading() throws IOException {
+  private int countRejectionsWithKey(String key) throws IOException {
     CommandResult result =
         ingestText(
-            READING.replace("}", ",\"Volts\":230}"),
+            READING.replace("}", ",\"" + key + "\":230}"),
             "fields: {voltage_mv: {pointer: /volts, unit: V}}");
-    int rejectedCount = result.parseLastLine().get("rejected_count").asInt();
+    return result.parseLastLine().get("rejected_count").asInt();
+  }
+
+  @Test
+  void aMisspelledPointerOfAnOptionalFieldSavesNoReading() throws IOException {
+    assertThat(countRejectionsWithKey("Volts")).isOne();
+  }
+
+  @Test
+  void aPointerOfAnOptionalFieldThatResemblesNoKeySavesNoReading() throws IOException {
+    int rejectedCount = countRejectionsWithKey("u");
     KnownIssue.expectFailure(
         "rejected readings", () -> assertThat(rejectedCount).as("rejected readings").isOne());
   }
