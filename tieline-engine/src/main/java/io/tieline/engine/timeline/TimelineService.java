@@ -93,25 +93,31 @@ public final class TimelineService {
   }
 
   public CompletableFuture<EventPage> readEvents(EventQuery query) {
+    return readEvents(query, () -> false);
+  }
+
+  /** A long poll returns its next page, even an empty one, once {@code hasCallerLeft} is true. */
+  public CompletableFuture<EventPage> readEvents(EventQuery query, BooleanSupplier hasCallerLeft) {
     return runRequest(map -> {
       EventFilters.checkTypes(query, map.getSettings(), host);
-      return pollEvents(query, loop.getNowNs() + query.waitMs() * NS_PER_MS);
+      return pollEvents(query, loop.getNowNs() + query.waitMs() * NS_PER_MS, hasCallerLeft);
     });
   }
 
-  private CompletableFuture<EventPage> pollEvents(EventQuery query, long deadlineNs) {
+  private CompletableFuture<EventPage> pollEvents(EventQuery query, long deadlineNs, BooleanSupplier hasCallerLeft) {
     return waitForTopology(mayWait -> readPage(query, mayWait))
         .thenCompose(page -> {
           if (!page.events().isEmpty()
               || page.hasMore()
               || page.gap()
-              || loop.getNowNs() >= deadlineNs) {
+              || loop.getNowNs() >= deadlineNs
+              || hasCallerLeft.getAsBoolean()) {
             return CompletableFuture.completedFuture(page);
           }
           CompletableFuture<EventQuery> next = new CompletableFuture<>();
           loop.createTimer(() -> next.complete(query.withCursor(page.nextCursor())))
               .scheduleBy(Math.min(deadlineNs, loop.getNowNs() + POLL_INTERVAL_NS));
-          return next.thenCompose(nextQuery -> pollEvents(nextQuery, deadlineNs));
+          return next.thenCompose(nextQuery -> pollEvents(nextQuery, deadlineNs, hasCallerLeft));
         });
   }
 

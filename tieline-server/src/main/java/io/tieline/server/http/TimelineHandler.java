@@ -64,7 +64,8 @@ record TimelineHandler(NodeBridge node, TimelineService service) {
                 Parameters.getText(request, "cursor"),
                 (int)
                     Math.min(Integer.MAX_VALUE, Parameters.getInteger(request, "wait_ms", 0, 0))));
-    return callService(NODE_TIMEOUT_MS + query.waitMs(), () -> service.readEvents(query))
+    BooleanSupplier hasDisconnected = HalfClosure.createClosureCheck(request.request());
+    return callService(NODE_TIMEOUT_MS + query.waitMs(), () -> service.readEvents(query, hasDisconnected))
         .compose(page ->
             Responses.sendObject(request.response(), json -> TimelineJson.writePage(json, page)));
   }

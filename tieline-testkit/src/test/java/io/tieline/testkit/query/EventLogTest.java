@@ -11,6 +11,7 @@ import io.tieline.engine.rule.book.Restoration;
 import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.timeline.Report;
 import io.tieline.engine.timeline.ReportRequest;
+import io.tieline.engine.timeline.TimelineService;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.protocol.event.EventPage;
 import io.tieline.protocol.event.EventQuery;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -279,6 +281,19 @@ class EventLogTest {
             readPage(
                 fixture, METER_EVENTS.withNewestFirst(true).withCursor(page.join().nextCursor())))
         .hasMessageContaining("the same order");
+  }
+
+  @Test
+  void aWaitingRequestEndsWhenItsCallerHasLeft() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    AtomicBoolean hasCallerLeft = new AtomicBoolean();
+    TimelineService service = fixture.getNode().getTimelineService();
+    var page = service.readEvents(METER_EVENTS.withWaitMs(30_000), hasCallerLeft::get);
+    fixture.runForMs(1_000);
+    assertThat(page).isNotDone();
+    hasCallerLeft.set(true);
+    fixture.runForMs(800);
+    assertThat(page).isCompleted();
   }
 
   static LongStream listSeeds() {
