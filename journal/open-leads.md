@@ -22,7 +22,6 @@ From the developers' reading:
 - A reading that a source's full buffer has refused can still reach a meter that was added again.
 - With two sites down, deferred readings can wait for both, and so can a Kafka partition's passes. No fix was tried; [one is sketched](withholding-brokers.md) for MQTT.
 - After an application's rollback, a merge of conflicting topology changes and the sources' detection of known zeros use a refused setting's default.
-- A step back of the wall clock during the Kafka source's `describeTopic` or `readGroupOffsets` can delay that call.
 
 ## Checked in the simulator
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -19,6 +20,7 @@ import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -103,23 +105,29 @@ public final class KafkaClients {
             .trim());
   }
 
-  /** Returns the offsets of another group; none if the brokers deny access to it. */
+  /**
+   * Returns the offsets of another group; none if the brokers deny access to it. Throws {@code
+   * WakeupException} after a step back of {@code wallClock}, which would extend {@code timeout}.
+   */
   static Map<TopicPartition, OffsetAndMetadata> readGroupOffsets(
-      KafkaSource.Options options, String group, Set<TopicPartition> partitions, Duration timeout) {
-    try (KafkaConsumer<byte[], byte[]> consumer =
+      KafkaSource.Options options, String group, Set<TopicPartition> partitions, Duration timeout, LongSupplier wallClock) {
+    KafkaConsumer<byte[], byte[]> consumer =
         createConsumer(
             new KafkaSource.Options(
                 options.bootstrapServers(),
                 options.topic(),
                 options.partitions(),
                 group,
-                options.properties()))) {
+                options.properties()));
+    try (ClockStepDetector _ = new ClockStepDetector(wallClock, consumer::wakeup)) {
       return consumer.committed(partitions, timeout);
     } catch (GroupAuthorizationException exception) {
       LOGGER.warn(
           "the group {} is not readable, so a source that was added again gets its earlier records",
           group);
       return Map.of();
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
   }
 
@@ -173,19 +181,11 @@ public final class KafkaClients {
   }
 
   /** Throws {@link IllegalArgumentException} if the topic or a selected partition is missing. */
-  static TopicDescription describeTopic(KafkaSource.Options options)
+  static TopicDescription describeTopic(KafkaSource.Options options, LongSupplier wallClock)
       throws IOException, InterruptedException {
     String subject = "the Kafka topic '" + options.topic() + "'";
-    try (Admin admin = Admin.create(createCommonProperties(options))) {
-      TopicDescription description =
-          Objects.requireNonNull(
-              admin
-                  .describeTopics(
-                      List.of(options.topic()),
-                      new DescribeTopicsOptions().timeoutMs(START_TIMEOUT_MS))
-                  .allTopicNames()
-                  .get()
-                  .get(options.topic()));
+    try {
+      TopicDescription description = requestDescription(options, wallClock);
       int count = description.partitions().size();
       if (options.partitions().stream().anyMatch(number -> number < 0 || number >= count)) {
         throw new IllegalArgumentException(
@@ -200,6 +200,33 @@ public final class KafkaClients {
         throw createTimeoutFailure(options.bootstrapServers(), exception);
       }
       throw createFailure(options, exception);
+    }
+  }
+
+  /** Repeats the request with a new client after each step back of {@code wallClock}. */
+  private static TopicDescription requestDescription(
+      KafkaSource.Options options, LongSupplier wallClock)
+      throws ExecutionException, InterruptedException {
+    try (ClockStepDetector stepDetector = new ClockStepDetector(wallClock, () -> {})) {
+      while (true) {
+        Admin admin = Admin.create(createCommonProperties(options));
+        try {
+          KafkaFuture<Map<String, TopicDescription>> response =
+              admin
+                  .describeTopics(
+                      List.of(options.topic()),
+                      new DescribeTopicsOptions().timeoutMs(START_TIMEOUT_MS))
+                  .allTopicNames();
+          while (!response.isDone() && !stepDetector.pollStep()) {
+            Thread.sleep(RESPONSE_POLL_INTERVAL);
+          }
+          if (response.isDone()) {
+            return Objects.requireNonNull(response.get().get(options.topic()));
+          }
+        } finally {
+          admin.close(Duration.ZERO);
+        }
+      }
     }
   }
 

@@ -64,7 +64,7 @@ public final class KafkaSource implements Source {
      * id, because different clusters can have the same address, and one cluster has several.
      */
     public String createFeedName() throws IOException, InterruptedException {
-      Uuid topicId = KafkaClients.describeTopic(this).topicId();
+      Uuid topicId = KafkaClients.describeTopic(this, System::currentTimeMillis).topicId();
       String numbers =
           partitions.stream()
               .sorted()
@@ -186,7 +186,7 @@ public final class KafkaSource implements Source {
         KafkaConnections connections =
             new KafkaConnections(KafkaClients.createCommonProperties(options));
         GroupOffsetPoller groupOffsets = new GroupOffsetPoller(options)) {
-      KafkaClients.describeTopic(options);
+      KafkaClients.describeTopic(options, wallClock);
       copyRecords(currentConsumer, connections, groupOffsets, stepDetector);
       sink.flushEvents();
       Objects.requireNonNull(currentConsumer.get()).commitSync(findSafeOffsets(), STOP_TIMEOUT);
@@ -220,7 +220,7 @@ public final class KafkaSource implements Source {
         originGroup.equals(options.group())
                 || partitions.stream().map(offsets::get).allMatch(described::acceptsOffset)
             ? offsets
-            : KafkaClients.readGroupOffsets(options, originGroup, partitions, STOP_TIMEOUT);
+            : KafkaClients.readGroupOffsets(options, originGroup, partitions, STOP_TIMEOUT, wallClock);
     boolean recreated = topic != null && !topic.isSameLog(described);
     if (recreated) {
       // This also discards the fetched records and the positions of the former log.
