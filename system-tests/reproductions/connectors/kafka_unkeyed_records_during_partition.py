@@ -48,7 +48,7 @@ def main() -> tuple[bool, str]:
         count_reads((None, 1))
         send_reading(0, "M", 1000)
         wait_until(lambda: read_powers() == (1000, 1), 60, "transformer/T is fresh")
-        run_tieline("local", "partition", "site-a", "site-b", "--directory", cluster.directory)
+        run_tieline("local", "partition", "--block", "site-a:site-b", "--block", "site-b:site-a", "--directory", cluster.directory)
         # Site-b waits for the readings of B0, which only the source in site-a has.
         counts = {"only site-a is fresh": count_reads((1000, None))}
         send_reading(1, "M", 300_000)
