@@ -103,6 +103,15 @@ class TransportTest(unittest.IsolatedAsyncioTestCase):
                 node.polls_may_end.set()
                 await followers
 
+    async def test_long_poll_outlasts_the_request_timeout(self) -> None:
+        page = {"events": [], "next_cursor": "1", "has_more": False, "gap": False, "unreachable_sites": []}
+        node = self.start_node(200, json.dumps(page))
+        node.polls_may_end.clear()
+        self.enterContext(mock.patch("tieline.transport.REQUEST_TIMEOUT_S", 0.05))
+        asyncio.get_running_loop().call_later(0.3, node.polls_may_end.set)
+        async with Client(node.url) as client:
+            self.assertEqual((await client.read_events(wait_ms=30_000)).next_cursor, "1")
+
     async def test_token_follows_no_redirect(self):
         other = self.start_node(200, SAVED)
         for scheme in ("http", "ws"):

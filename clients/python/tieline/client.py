@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import logging
+import re
 import sys
 import urllib.parse
 from collections import defaultdict, deque
@@ -119,8 +120,11 @@ class Client:
 
     async def read_events(self, **parameters: str | int | Sequence[str] | None) -> EventPage:
         """Reads one page of the event log. parameters are those of GET /v1/events: None is omitted, a list joined."""
-        executor = self._poll_executor if parameters.get("wait_ms") else self._request_executor
-        reply = await self._send_request(executor, _create_event_path(parameters), None, "events")
+        wait_ms = str(parameters.get("wait_ms") or "")
+        executor = self._poll_executor if wait_ms else self._request_executor
+        # The node refuses any other value at once.
+        wait_s = int(wait_ms) / 1000 if re.fullmatch(r"[0-9]{1,5}", wait_ms) else 0
+        reply = await self._send_request(executor, _create_event_path(parameters), None, "events", wait_s)
         return EventPage.parse_reply(reply)
 
     async def follow_events(self, **parameters: str | int | Sequence[str] | None) -> AsyncIterator[EventPage]:
@@ -158,13 +162,15 @@ class Client:
             if len(reply["unreachable_sites"]) < len(page.unreachable_sites):
                 self._request_url_index = index
 
-    async def _send_request(self, executor: Executor, path: str, body: bytes | None, reply_member: str) -> Any:
+    async def _send_request(
+        self, executor: Executor, path: str, body: bytes | None, reply_member: str, wait_s: float = 0
+    ) -> Any:
         """Returns the reply of the first node that answers, and tries each node at most once."""
         first_index = index = self._request_url_index
         while True:
             try:
                 reply = await asyncio.get_running_loop().run_in_executor(
-                    executor, self._transport.send_request, self._urls[index] + path, body, reply_member
+                    executor, self._transport.send_request, self._urls[index] + path, body, reply_member, wait_s
                 )
                 # A long poll must not undo a move that happened while it waited.
                 if index != first_index:

@@ -14,6 +14,7 @@ import websockets
 
 CONNECT_TIMEOUT_S = 2.0
 REQUEST_TIMEOUT_S = 10.0
+POLL_MARGIN_S = 6.0
 
 
 class TielineError(Exception):
@@ -63,9 +64,10 @@ class Transport:
         if self._headers and parts.scheme == "http" and not is_loopback(url):
             raise ValueError(f"a token requires https:// unless the host is loopback, got {url!r}")
 
-    def send_request(self, url: str, body: bytes | None, reply_member: str) -> Any:
+    def send_request(self, url: str, body: bytes | None, reply_member: str, wait_s: float = 0) -> Any:
         """Sends a POST, or a GET without body, and returns the reply if it has reply_member.
 
+        wait_s is the time for which the node may hold the reply.
         Raises OSError if another node may succeed, otherwise TielineError.
         """
         # Without further handlers, the opener follows no redirect and returns responses of any status.
@@ -76,7 +78,7 @@ class Transport:
             opener.add_handler(urllib.request.ProxyHandler())
         request = urllib.request.Request(url, body, {"Content-Type": "application/json", **self._headers})
         try:
-            with opener.open(request, timeout=REQUEST_TIMEOUT_S) as response:
+            with opener.open(request, timeout=max(REQUEST_TIMEOUT_S, wait_s + POLL_MARGIN_S)) as response:
                 status, content = response.status, response.read()
         except http.client.HTTPException as error:
             raise UnavailableError(f"{url} sent an invalid HTTP response: {error!r}") from error
