@@ -9,4 +9,7 @@
 **Fix.** An entry with a `zone` rejects a time without seconds whose negative offset could be a later time of that day, unless the zone has that offset.
 Rejecting every foreign offset would refuse correct files that mix local and UTC times. Without a `zone`, nothing tells the two readings apart.
 
-**Test.** `IsoTimestampsTest.theEndOfAnIntervalIsNoOffset`.
+Another tester, a model, found that `08:00:00-08:15:00` and `10:00-11` still passed. An offset with seconds is now always rejected, since ISO 8601 has none, and the rule above covers whole hours.
+`08:30:00-08:45` remains a time with an offset, because that is the usual form of RFC 3339.
+
+**Test.** `IsoTimestampsTest.theEndOfAnIntervalIsNoOffset` and `anIntervalWithSecondsOrWholeHoursIsNoTime`.

@@ -8,6 +8,9 @@
 was rejected: it would change the identity of readings whose `Sequence` is one, and count them twice. Names now also keep a dot between digits, and `mW` differs from `MW`.
 An unmapped key that is exactly `generation` is still read, as documented.
 
-**Cost.** One more line in such a mapping.
+**Without a mapping** the same file was still misread, as another tester, a model, showed. `ingest` and HTTP now reject the rows of a CSV table that has another spelling of `generation` and no sequence column.
+Release 0.3.0 documents other spellings, so a wider rule would stop correct gateways. JSON and brokers' messages are unchanged for that reason: a source cannot get a rejected reading again.
 
-**Test.** `MappedValuesTest.readsACounterFromAnotherSpellingOnlyIfItIsMapped` and the two after it.
+**Cost.** One more line in such a mapping, or a renamed column.
+
+**Test.** `MappedValuesTest.readsACounterFromAnotherSpellingOnlyIfItIsMapped` and the two after it; `EventReaderTest.aGenerationInAnotherSpellingNeedsASequenceOrAMessage`, which also checks the outcome for a message.

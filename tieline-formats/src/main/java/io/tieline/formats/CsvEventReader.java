@@ -87,6 +87,24 @@ final class CsvEventReader extends EventReader {
     } catch (CsvException exception) {
       rejectEvent(String.valueOf(exception.getMessage()));
     }
+    checkGenerationColumn();
     return true;
+  }
+
+  /**
+   * In a table without sequences, {@code Generation} may be solar power. A broker's message is
+   * exempt, because a rejection would lose it.
+   */
+  private void checkGenerationColumn() {
+    int columnIndex = columnIndexes[GENERATION];
+    if (!isMessage && table.hasColumn(columnIndex) && !table.hasColumn(columnIndexes[SEQUENCE])) {
+      String column = table.getHeaderText(columnIndex).strip();
+      if (!column.equals(valueNames.get(GENERATION))) {
+        rejectEvent(
+            "the column "
+                + CsvException.quoteText(column)
+                + " may be the device's counter; name it 'generation' if it is, and give it another name if it is not");
+      }
+    }
   }
 }

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the schema's fields; an absent one is {@link ActorSchema#NULL}.
  */
 public abstract class EventReader {
-  private static final int GENERATION = 0;
-  private static final int SEQUENCE = 1;
+  static final int GENERATION = 0;
+  static final int SEQUENCE = 1;
   static final int TIMESTAMP = 2;
   private static final int MEASURED_TIME = 3;
   static final int FIRST_FIELD = 4;
@@ -40,6 +40,9 @@ public abstract class EventReader {
 
   /** A Kafka record's key or an MQTT message's topic, in UTF-8. */
   byte[] messageKey = NO_KEY;
+
+  /** Whether the input is a broker's message. */
+  boolean isMessage;
 
   private final EventValidator validator;
   private final long[] values;

@@ -44,7 +44,11 @@ public final class IsoTimestamps {
 
   /** In {@code 08:00-08:15}, the end of an interval has the form of a negative offset. */
   private static final Pattern INTERVAL_END =
-      Pattern.compile("[Tt ]\\d\\d:?\\d\\d ?-\\d\\d:?\\d\\d$");
+      Pattern.compile("[Tt ]\\d\\d:?\\d\\d ?-\\d\\d?(?::?\\d\\d)?$");
+
+  /** ISO 8601 has no such offset, but the end of {@code 08:00:00-08:15:00} has its form. */
+  private static final Pattern OFFSET_WITH_SECONDS =
+      Pattern.compile("[+-]\\d\\d?:?\\d\\d:?\\d\\d$");
 
   /** {@code offset} is null for a local time. */
   public record ParsedTime(LocalDateTime time, @Nullable ZoneOffset offset) {}
@@ -99,6 +103,9 @@ public final class IsoTimestamps {
     if (text.matches("\\d{4}-\\d\\d-\\d\\d")) {
       return "is a date, and has no time of day";
     }
+    if (OFFSET_WITH_SECONDS.matcher(text).find()) {
+      return "looks like an interval; send one time";
+    }
     return text.contains(":59:60")
         ? "is a leap second, which Unix time lacks"
         : "is neither a number nor an ISO 8601 date and time";
@@ -109,9 +116,11 @@ public final class IsoTimestamps {
     boolean isEndOfDay = endOfDay.matches();
     TemporalAccessor fields =
         FORMATTER.parse(isEndOfDay ? endOfDay.group(1) + "00" + endOfDay.group(2) : text);
-    return new ParsedTime(
-        LocalDateTime.from(fields).plusDays(isEndOfDay ? 1 : 0),
-        fields.query(TemporalQueries.offset()));
+    ZoneOffset offset = fields.query(TemporalQueries.offset());
+    if (offset != null && OFFSET_WITH_SECONDS.matcher(text).find()) {
+      throw new DateTimeException("the offset of '" + text + "' has seconds");
+    }
+    return new ParsedTime(LocalDateTime.from(fields).plusDays(isEndOfDay ? 1 : 0), offset);
   }
 
   /** Throws {@link DateTimeException} if {@code text} is not a date and time. */

@@ -37,6 +37,7 @@ public final class MessageParser {
             ? format.openReader(new ByteArrayInputStream(message, 0, length), layout)
             : jsonReader.startMessage(message, length);
     reader.messageKey = key;
+    reader.isMessage = true;
     return reader;
   }
 }

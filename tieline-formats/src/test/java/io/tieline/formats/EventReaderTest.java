@@ -94,6 +94,19 @@ class EventReaderTest {
   }
 
   @Test
+  void aGenerationInAnotherSpellingNeedsASequenceOrAMessage() throws IOException {
+    String table = "ID,Timestamp (ms),Level,%s\na,7,1,3000%s\n";
+    assertThat(readEvents(EventFormat.CSV, table.formatted("Generation", "")).getFirst())
+        .contains("'Generation' may be the device's counter");
+    assertThat(readEvents(EventFormat.CSV, table.formatted(" generation", "")))
+        .containsExactly("a[3000, -, 7, 1, -]");
+    assertThat(readEvents(EventFormat.CSV, table.formatted("Generation,Sequence", ",2")))
+        .containsExactly("a[3000, 2, 7, 1, -]");
+    assertThat(readMessage(EventFormat.CSV, table.formatted("Generation", "")))
+        .containsExactly("a[3000, -, 7, 1, -]");
+  }
+
+  @Test
   void allFormatsGiveTheSameEvents() throws IOException {
     String first =
         "{\"level\":-1921.0,\"id\":\"é/1\",\"note\":{\"id\":[1]},\"timestamp_ms\":1e3,\"total\":null}";

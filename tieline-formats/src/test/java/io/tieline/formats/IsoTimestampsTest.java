@@ -27,6 +27,21 @@ class IsoTimestampsTest {
         .containsOnly("1736427600000");
   }
 
+  @Test
+  void anIntervalWithSecondsOrWholeHoursIsNoTime() {
+    assertThat(
+            List.of(
+                "2025-01-09 08:00:00-08:15:00",
+                "2025-01-09 23:45:00-00:00:00",
+                "20250109T080000-081500",
+                "2025-01-09 10:00-11"))
+        .map(IsoTimestampsTest::parseTime)
+        .containsOnly("invalid");
+    assertThat(List.of("2025-01-09T08:00-05", "20250109T080000-0500", "2025-01-091400"))
+        .map(IsoTimestampsTest::parseTime)
+        .containsOnly("1736427600000");
+  }
+
   /** Only the general parser accepts a lower-case t. */
   @Test
   void bothParsersAgreeOnValidAndInvalidTimes() {
