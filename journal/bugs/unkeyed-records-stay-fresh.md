@@ -31,4 +31,4 @@ A refused event leaves the client, so it stops its site's offset until the commi
 **Still open.** A source cannot see a key in a record that nobody reads. If a meter's first record with another key goes to a dead source, the former value stays fresh.
 Only waiting always would cover that, at the cost above for every keyed topic. `KafkaLagMonitorTest.waitsForTheFirstRecordWithAnotherKey` is the expected failure.
 
-**Tests.** `KafkaLagMonitorTest`, `SiteOffsetsTest`, and the cases of `FeedTest` on progress and site watermarks. On real processes, `connectors/kafka_unkeyed_records_stay_fresh.py` and `connectors/kafka_unkeyed_records_during_partition.py`.
+**Tests.** `KafkaLagMonitorTest`, `SiteOffsetsTest`, and the cases of `FeedTest` on progress and site watermarks. On real processes, `connectors/kafka_unkeyed_records_stay_fresh.py` and `connectors/kafka_unkeyed_records_during_outage.py`.

@@ -110,7 +110,11 @@ public final class KafkaClients {
    * WakeupException} after a step back of {@code wallClock}, which would extend {@code timeout}.
    */
   static Map<TopicPartition, OffsetAndMetadata> readGroupOffsets(
-      KafkaSource.Options options, String group, Set<TopicPartition> partitions, Duration timeout, LongSupplier wallClock) {
+      KafkaSource.Options options,
+      String group,
+      Set<TopicPartition> partitions,
+      Duration timeout,
+      LongSupplier wallClock) {
     KafkaConsumer<byte[], byte[]> consumer =
         createConsumer(
             new KafkaSource.Options(

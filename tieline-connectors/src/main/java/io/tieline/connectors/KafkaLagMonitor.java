@@ -177,7 +177,8 @@ final class KafkaLagMonitor {
     Map<TopicPartition, List<Long>> siteOffsets = new HashMap<>();
     if (unkeyed) {
       groupOffsets.forEach((partition, offset) ->
-          siteOffsets.put(partition, SiteOffsets.parseOffsets(offset.metadata(), topologyRevision)));
+          siteOffsets.put(
+              partition, SiteOffsets.parseOffsets(offset.metadata(), topologyRevision)));
     }
     int siteCount =
         siteOffsets.values().stream().map(List::size).reduce(marks.siteMarks().size(), Math::max);

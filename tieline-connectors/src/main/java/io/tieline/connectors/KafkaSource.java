@@ -220,7 +220,8 @@ public final class KafkaSource implements Source {
         originGroup.equals(options.group())
                 || partitions.stream().map(offsets::get).allMatch(described::acceptsOffset)
             ? offsets
-            : KafkaClients.readGroupOffsets(options, originGroup, partitions, STOP_TIMEOUT, wallClock);
+            : KafkaClients.readGroupOffsets(
+                options, originGroup, partitions, STOP_TIMEOUT, wallClock);
     boolean recreated = topic != null && !topic.isSameLog(described);
     if (recreated) {
       // This also discards the fetched records and the positions of the former log.

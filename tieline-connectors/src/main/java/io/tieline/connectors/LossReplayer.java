@@ -62,7 +62,10 @@ final class LossReplayer implements AutoCloseable {
   private @Nullable KafkaConsumer<byte[], byte[]> consumer;
 
   /** {@code keyListener} is that of {@link KafkaSource#writeRecord}. */
-  LossReplayer(MessageSink sink, Supplier<KafkaConsumer<byte[], byte[]>> consumerFactory, BiConsumer<String, byte @Nullable []> keyListener) {
+  LossReplayer(
+      MessageSink sink,
+      Supplier<KafkaConsumer<byte[], byte[]>> consumerFactory,
+      BiConsumer<String, byte @Nullable []> keyListener) {
     this.keyListener = keyListener;
     this.sink = sink;
     this.consumerFactory = consumerFactory;

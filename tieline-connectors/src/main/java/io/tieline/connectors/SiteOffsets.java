@@ -87,7 +87,8 @@ final class SiteOffsets {
       return;
     }
     if (result.oldestNs() > site.barrierNs) {
-      site.answeredOffsets = result.oldestNs() > result.nowNs() ? requestOffsets : site.pendingOffsets;
+      site.answeredOffsets =
+          result.oldestNs() > result.nowNs() ? requestOffsets : site.pendingOffsets;
       site.pendingOffsets = requestOffsets;
       site.barrierNs = result.nowNs();
     }
@@ -136,7 +137,9 @@ final class SiteOffsets {
         : new OffsetAndMetadata(safe.offset(), safe.leaderEpoch(), metadata);
   }
 
-  /** Returns the offsets in {@code metadata} by site index; none if they are of another revision. */
+  /**
+   * Returns the offsets in {@code metadata} by site index; none if they are of another revision.
+   */
   static List<Long> parseOffsets(String metadata, long topologyRevision) {
     Matcher matcher = METADATA.matcher(metadata);
     return matcher.find() && matcher.group(1).equals(Long.toHexString(topologyRevision))

@@ -483,7 +483,9 @@ class KafkaSourceTest extends SourceTestBase {
 
   private void checkOffsetOfAnotherCluster(Admin admin) throws Exception {
     long offset = sendReadings(0);
-    Uuid topicId = KafkaClients.describeTopic(createOptions(List.of(), Map.of()), System::currentTimeMillis).topicId();
+    Uuid topicId =
+        KafkaClients.describeTopic(createOptions(List.of(), Map.of()), System::currentTimeMillis)
+            .topicId();
     admin
         .alterConsumerGroupOffsets(
             "test",

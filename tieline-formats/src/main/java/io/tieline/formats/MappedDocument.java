@@ -155,7 +155,9 @@ final class MappedDocument extends MappedRecord {
         .filter(index ->
             mapping.locations.get(index).stream()
                 .filter(location ->
-                    location.scope() == scope && location.isExpected() && isMeasurementKey(location))
+                    location.scope() == scope
+                        && location.isExpected()
+                        && isMeasurementKey(location))
                 .anyMatch(location ->
                     nodes.stream().anyMatch(node -> node.containsSlot(location.index()))))
         .boxed()

@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 
 /**
  * Tells a misspelled JSON key from another key. A false positive rejects valid readings, so a
- * difference in a digit, a short word or a last letter, as for a phase or a unit, is no misspelling.
+ * difference in a digit, a short word or a last letter, as for a phase or a unit, is no
+ * misspelling.
  */
 final class Misspellings {
   private static final Pattern WORD = Pattern.compile("\\p{Lu}?\\p{Ll}+|[\\p{L}\\p{N}]");
@@ -61,6 +62,7 @@ final class Misspellings {
     boolean inside = prefixLength > 0 && firstEnd < first.length();
     return first.equals(second)
         || (inside && firstRest.length() <= 1 && secondRest.length() <= 1)
-        || (firstRest.length() == 2 && secondRest.contentEquals(new StringBuilder(firstRest).reverse()));
+        || (firstRest.length() == 2
+            && secondRest.contentEquals(new StringBuilder(firstRest).reverse()));
   }
 }

@@ -104,7 +104,8 @@ public final class TimelineService {
     });
   }
 
-  private CompletableFuture<EventPage> pollEvents(EventQuery query, long deadlineNs, BooleanSupplier hasCallerLeft) {
+  private CompletableFuture<EventPage> pollEvents(
+      EventQuery query, long deadlineNs, BooleanSupplier hasCallerLeft) {
     return waitForTopology(mayWait -> readPage(query, mayWait))
         .thenCompose(page -> {
           if (!page.events().isEmpty()

@@ -167,8 +167,7 @@ final class OutdatedRoutes {
         source -> !hasLeft(source, queue, token));
   }
 
-  boolean anyMayBeInSite(
-      int siteIndex, int[] eventSources, int eventCount, IntPredicate filter) {
+  boolean anyMayBeInSite(int siteIndex, int[] eventSources, int eventCount, IntPredicate filter) {
     BitSet absentSources = getAbsentSources(siteIndex);
     for (int index = 0; index < eventCount; index++) {
       int source = eventSources[index];

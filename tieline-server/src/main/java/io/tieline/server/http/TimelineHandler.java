@@ -65,7 +65,8 @@ record TimelineHandler(NodeBridge node, TimelineService service) {
                 (int)
                     Math.min(Integer.MAX_VALUE, Parameters.getInteger(request, "wait_ms", 0, 0))));
     BooleanSupplier hasDisconnected = HalfClosure.createClosureCheck(request.request());
-    return callService(NODE_TIMEOUT_MS + query.waitMs(), () -> service.readEvents(query, hasDisconnected))
+    return callService(
+            NODE_TIMEOUT_MS + query.waitMs(), () -> service.readEvents(query, hasDisconnected))
         .compose(page ->
             Responses.sendObject(request.response(), json -> TimelineJson.writePage(json, page)));
   }
