@@ -11,4 +11,7 @@
 **Open.** Only the owner publishes each row, so an overload that begins and ends within 50 ms before a failover is still lost. Capturing it on the successor would make that replica publish after every entry.
 `CapturedTransitionTest.anOverloadJustBeforeAFailoverIsLogged` is an expected failure.
 
+**A failed attempt.** Proposing a view's capture at once, instead of at the next multiple of 50 ms, made that test pass. With the second reading sent 0, 0.1, 0.3, 1 or 3 ms after the first, without waiting for its reply, the overload was still lost; with 10 ms it was logged.
+Without the failover it was logged in all six cases. The attempt only shortens the interval to a commit, and proposes an entry per commit while overloads keep changing, so it was not kept.
+
 **Tests.** `MovedOutageTest.shortConditionsJustBeforeAFreezeAreLogged`. The workload `events` no longer keeps the supply of moving meters constant.

@@ -7,4 +7,10 @@
 **Why it stays.** A gateway may drop the readings of the time in which it was lost, or make them backfill that arrives much later. A meter with supply that reports every 5.5 s then sends the same requests.
 Adding the two silences would log an outage for it at each loss of its feed, and overloaded feeds are lost every few seconds. The report counts the 3 s as unknown.
 
+| Seconds | A meter without supply | A meter with supply that reports every 5.5 s | Requests |
+|---|---|---|---|
+| 0 | Its last reading | A reading | That reading |
+| 4 to 7 | Silent | A reading at 5.5 s, which the disconnected gateway drops | None |
+| 11 | Its first reading | A reading | That reading, with the next sequence if the gateway numbers what it sends |
+
 **Test.** `CapturedTransitionTest.aSilenceAroundTheLossOfItsFeedIsLogged`, an expected failure.
