@@ -18,7 +18,6 @@ import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.engine.topology.PartitionSplitter;
-import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -26,7 +25,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One rule for many views. Each transformer has ten meters and a rating of 1 kVA. */
 class WildcardRuleTest {
@@ -163,8 +165,12 @@ class WildcardRuleTest {
   }
 
   private List<String> listCommandsOfT3() {
+    return listCommandsOf("T3");
+  }
+
+  private List<String> listCommandsOf(String viewId) {
     return fixture.commands.stream()
-        .filter(command -> command.evidence().view().id().equals("T3"))
+        .filter(command -> command.evidence().view().id().equals(viewId))
         .map(command -> command.action() + " " + command.rule())
         .toList();
   }
@@ -199,18 +205,107 @@ class WildcardRuleTest {
     assertThat(listCommandsOfT3()).containsExactly("SHED a");
   }
 
-  @Test
-  void aShedViewThatMovesToARuleWithAnotherWebhookIsShedOnce() {
+  private void moveShedViewToAnotherWebhook() {
     applyRulesWithDifferentThresholds("http://other-receiver");
     runAtPower(200);
 
     fixture.sites[3] = "a";
     changeTopology();
     fixture.runFor(12_000);
+  }
 
-    assertThat(listCommandsOfT3()).startsWith("SHED b");
-    KnownIssue.expectFailure(
-        "commands of T3", () -> assertThat(listCommandsOfT3()).as("commands of T3").hasSize(1));
+  @Test
+  void aShedViewThatMovesToARuleWithAnotherWebhookIsShedOnce() {
+    moveShedViewToAnotherWebhook();
+    assertThat(listCommandsOfT3()).containsExactly("SHED b");
+
+    runAtPower(10);
+    assertThat(listCommandsOfT3()).containsExactly("RESTORE b");
+    assertThat(fixture.listRules().removedRules()).isEmpty();
+    runAtPower(200);
+    assertThat(listCommandsOfT3()).containsExactly("SHED a");
+  }
+
+  @Test
+  void aMovedViewGetsItsNewRuleIfTheFormerReceiverRejectsTheRestore() {
+    moveShedViewToAnotherWebhook();
+    gateway.endMeter = 30;
+    RuleFixture.Gateway moved = fixture.startGateway(30, 40, 10, "");
+    moved.sequence = gateway.sequence;
+    fixture.webhookFailure = "status 404";
+    fixture.runFor(9_000);
+
+    fixture.webhookFailure = "";
+    moved.powerW = 200;
+    runAtPower(200);
+
+    assertThat(listCommandsOfT3()).containsExactly("SHED a");
+    assertThat(fixture.listRules().removedRules()).map(RuleStatus::rule).map(Rule::name).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a,", "b, transformer/T3"})
+  void anInhibitOfEitherRuleCoversAShedViewThatHasMoved(String name, @Nullable String view) {
+    moveShedViewToAnotherWebhook();
+    OperatorRequest inhibit =
+        new OperatorRequest(name, view == null ? null : ActorAddress.parse(view), "", "test");
+    cluster.waitForResult(fixture.createOperations("a").inhibitRules(inhibit, 1));
+    runAtPower(10);
+    assertThat(listCommandsOfT3()).isEmpty();
+
+    OperatorRequest restore =
+        new OperatorRequest("b", ActorAddress.parse("transformer/T3"), "", "test");
+    cluster.waitForResult(fixture.createOperations("a").decideAction(restore, Action.RESTORE, false));
+    runAtPower(200);
+    assertThat(listCommandsOfT3()).isEmpty();
+
+    cluster.waitForResult(fixture.createOperations("a").releaseInhibits(inhibit, List.of(1L)));
+    runAtPower(200);
+    assertThat(listCommandsOfT3()).containsExactly("SHED a");
+  }
+
+  @Test
+  void aLaterStageOfTheNewAncestorDoesNotWaitForTheFormerShed() {
+    fixture.sites[2] = "b";
+    changeTopology();
+    List<Rule> rules = new ArrayList<>();
+    for (String name : List.of("a1", "a2", "b1", "b2")) {
+      fixture.name = name;
+      fixture.below = ActorAddress.parse("substation/S-" + name.charAt(0));
+      fixture.webhookUrl = "http://" + name.charAt(0);
+      rules.add(fixture.createRule(WILDCARD, "load_percent", name.endsWith("1") ? 120 : 150, 80, 500));
+    }
+    fixture.applyRules(rules.toArray(Rule[]::new));
+    runAtPower(130);
+
+    fixture.sites[3] = "a";
+    changeTopology();
+    fixture.runFor(8_000);
+    gateway.powerW = 200;
+    fixture.runFor(3_000);
+
+    assertThat(listCommandsOfT3()).containsExactly("SHED b1", "SHED a2");
+  }
+
+  /** Site b owns the substation S-b, from which T1 moves within site a. */
+  @ParameterizedTest
+  @CsvSource({"http://receiver, a", "http://other-receiver, b"})
+  void aViewThatLeavesAnUnreachableAncestorIsShedOnce(String webhookOfB, String restoringRule) {
+    fixture.substationIds = new String[] {"S-a", "S-b", "S-b", "S-b"};
+    applyRulesWithDifferentThresholds(webhookOfB);
+    runAtPower(200);
+    fixture.substationIds[1] = "S-a";
+    changeTopology();
+    cluster.listNodes("b").forEach(SimulatedNode::kill);
+    gateway.endMeter = 20;
+    fixture.runFor(22_000);
+
+    for (long powerW : new long[] {10, 200}) {
+      gateway.powerW = powerW;
+      fixture.runFor(3_000);
+    }
+
+    assertThat(listCommandsOf("T1")).containsExactly("SHED b", "RESTORE " + restoringRule, "SHED a");
   }
 
   @Test

@@ -143,6 +143,15 @@ public record Rule(
     return armed && shedEffectMs > 0;
   }
 
+  /** Returns whether both rules send commands to the same receiver, for the same conditions. */
+  boolean hasSameCommands(Rule other) {
+    return field.equals(other.field)
+        && threshold == other.threshold
+        && restoreThreshold == other.restoreThreshold
+        && holdMs == other.holdMs
+        && webhookUrl.equals(other.webhookUrl);
+  }
+
   public RuleKey getKey() {
     return new RuleKey(name, view);
   }

@@ -191,6 +191,20 @@ public final class RuleBook {
               + proposal.rule()
               + " has changed, decided or started to move meanwhile; check its state and repeat the command");
     }
+    handOverView(index, rules.get(proposal.getKey()), graph);
+  }
+
+  /** Gives the view to its present rules, if {@code state} has kept it for a shed that has ended. */
+  private void handOverView(long index, @Nullable RuleState state, ActorGraph graph) {
+    if (format5
+        && state != null
+        && state.wildcard
+        && !state.removed
+        && !state.moving
+        && !state.hasStandingShed()
+        && !policy.createCoverageTest(state.rule).test(state.rule.view())) {
+      new RuleEditor(this, index, graph, true).handOverView(state.rule.view());
+    }
   }
 
   /** Applies an entry that an owner proposed. {@code version} is that of the entry. */
@@ -261,6 +275,7 @@ public final class RuleBook {
       if (state.lastAction != Action.RESTORE && state.unconfirmedAction != Action.RESTORE) {
         state.shedTimeMs = graph.getTimeMs();
       }
+      handOverView(index, state, graph);
       return;
     }
     if (!format5 || state.moving) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>A wildcard rule has one state for each of the partition's views that it covers. A view that it
- * ceases to cover counts as a removal.
+ * ceases to cover counts as a removal, unless the state is a {@link RetainedShed}.
  *
  * <p>Nor does an edit end an inhibit: each renaming of a removed state gets that state's
  * {@linkplain RuleState#formerNames names}.
@@ -55,6 +56,20 @@ public final class RuleEditor {
 
   /** The names in the merged policy's inhibits of single views; null until it is needed. */
   private @Nullable Map<ActorAddress, List<String>> viewInhibits;
+
+  /**
+   * A standing shed on a view that has moved to {@code successors}, which cannot continue it. Its
+   * rule keeps the view until the shed ends, and they get no state before that.
+   */
+  private record RetainedShed(RuleState state, List<Rule> successors) {}
+
+  private final Map<ActorAddress, List<RetainedShed>> retainedSheds = new HashMap<>();
+
+  /** The merged policy's {@link RulePolicy#createCoverageTest}, by the name of a wildcard. */
+  private final Map<String, Predicate<ActorAddress>> coverageTests = new HashMap<>();
+
+  /** The views whose wildcard states the edit may change. */
+  private Predicate<ActorAddress> isEditedView = _ -> true;
 
   /** {@code keepsSheds} is false for the entries of formats 1 to 3, which discard the state. */
   RuleEditor(RuleBook book, long index, ActorGraph graph, boolean keepsSheds) {
@@ -171,6 +186,12 @@ public final class RuleEditor {
     }
   }
 
+  /** Ends a {@link RetainedShed} of {@code view}, which must not be moving. */
+  void handOverView(ActorAddress view) {
+    isEditedView = view::equals;
+    putWildcardRules(mergePolicy(RulePolicy.EMPTY), Set.of());
+  }
+
   private boolean hasView(Rule rule) {
     int typeIndex = graph.getSettings().findTypeIndex(rule.view().type());
     return graph.findHandle(typeIndex, rule.view().id()) >= 0;
@@ -184,13 +205,14 @@ public final class RuleEditor {
     RulePolicy former = book.policy;
     book.policy = former.mergeWith(added);
     book.markAllChanged();
+    findRetainedSheds();
     Set<RuleState> unchangedStates = Collections.newSetFromMap(new IdentityHashMap<>());
     List<Rule> rules =
         expandWildcards(book.policy == former && !hasNewRemovals ? unchangedStates : null);
     rules.forEach(this::recordAddition);
     Set<RuleKey> keys = rules.stream().map(Rule::getKey).collect(Collectors.toSet());
     for (RuleState state : List.copyOf(book.getRules())) {
-      if (state.moving) {
+      if (state.moving || !isEditedView.test(state.rule.view())) {
         continue;
       }
       // An inhibit that arrived while the state was moving is in the former policy.
@@ -224,6 +246,59 @@ public final class RuleEditor {
     return rules;
   }
 
+  private Predicate<ActorAddress> getCoverageTest(Rule wildcard) {
+    return coverageTests.computeIfAbsent(
+        wildcard.name(), _ -> book.policy.createCoverageTest(wildcard));
+  }
+
+  /** A view can leave one set before it enters another, so a removed state counts too. */
+  private void findRetainedSheds() {
+    Map<String, Rule> wildcards = new HashMap<>();
+    book.policy.wildcards.stream()
+        .filter(wildcard -> book.format5 && wildcard.armed() && wildcard.below() != null)
+        .forEach(wildcard -> wildcards.put(wildcard.name(), wildcard));
+    for (RuleState state : wildcards.isEmpty() ? List.<RuleState>of() : book.getRules()) {
+      ActorAddress view = state.rule.view();
+      Rule wildcard =
+          state.wildcard && state.hasStandingShed() ? wildcards.get(state.rule.name()) : null;
+      if (wildcard == null || !isEditedView.test(view) || getCoverageTest(wildcard).test(view)) {
+        continue;
+      }
+      List<Rule> successors =
+          book.policy.listSiblings(wildcard).stream()
+              .filter(sibling ->
+                  getCoverageTest(sibling).test(view)
+                      && book.rules.get(new RuleKey(sibling.name(), view)) == null
+                      && book.policy.isSameStage(wildcard, sibling)
+                      && !isRenaming(sibling.withView(view), state.getCommandRule()))
+              .toList();
+      if (!successors.isEmpty()) {
+        retainedSheds
+            .computeIfAbsent(view, _ -> new ArrayList<>())
+            .add(new RetainedShed(state, successors));
+      }
+    }
+  }
+
+  /** Returns whether {@code wildcard} covers {@code view}, given the view's retained sheds. */
+  private boolean coversView(Rule wildcard, ActorAddress view) {
+    List<RetainedShed> sheds = retainedSheds.getOrDefault(view, List.of());
+    if (sheds.isEmpty()) {
+      return getCoverageTest(wildcard).test(view);
+    }
+    if (sheds.stream().anyMatch(shed -> shed.state.rule.name().equals(wildcard.name()))) {
+      return true;
+    }
+    return getCoverageTest(wildcard).test(view)
+        && (book.rules.get(new RuleKey(wildcard.name(), view)) != null
+            || sheds.stream()
+                .noneMatch(shed ->
+                    shed.successors.contains(wildcard)
+                        || (!Objects.equals(wildcard.below(), shed.successors.getFirst().below())
+                            && wildcard.below() != null
+                            && isRenaming(wildcard.withView(view), shed.state.getCommandRule()))));
+  }
+
   /**
    * Adds the states that need no change to {@code unchangedStates}, if any, instead of their rules
    * to the result.
@@ -240,7 +315,6 @@ public final class RuleEditor {
         continue;
       }
       PercentField percent = Condition.findPercentField(type, wildcard.field());
-      ViewSet viewSet = book.policy.getViewSet(wildcard);
       List<Rule> siblings = book.format5 ? book.policy.listSiblings(wildcard) : List.of();
       for (int view = 0; view < views.getCount(); view++) {
         ViewNode node = views.getNode(view);
@@ -248,9 +322,13 @@ public final class RuleEditor {
         if (node.typeIndex() == typeIndex
             && !node.isRemote()
             && !type.isCritical(parameter -> views.getParameter(viewIndex, parameter))
-            && (wildcard.below() == null || viewSet.containsView(node.address()))) {
+            && isEditedView.test(node.address())
+            && coversView(wildcard, node.address())) {
           RuleState state = book.rules.get(new RuleKey(wildcard.name(), node.address()));
-          if (!siblings.isEmpty() && (state == null || state.removed)) {
+          // A retained shed is outside its rule's set, and waits for no sibling.
+          if (!siblings.isEmpty()
+              && (state == null || state.removed)
+              && getCoverageTest(wildcard).test(node.address())) {
             if (isCoveredBySibling(wildcard, siblings, node.address(), addedKeys)) {
               continue;
             }
@@ -288,10 +366,10 @@ public final class RuleEditor {
       RuleKey key = new RuleKey(sibling.name(), view);
       RuleState state = book.rules.get(key);
       if (((state != null && !state.removed) || addedKeys.contains(key))
-          && policy.getViewSet(sibling).containsView(view)
+          && getCoverageTest(sibling).test(view)
           && !(policy.getSharedViews(wildcard).containsView(view)
               && (policy.getSharedViews(sibling).containsView(view)
-                  || !hasSameCommands(wildcard, sibling)))) {
+                  || !wildcard.hasSameCommands(sibling)))) {
         return true;
       }
     }
@@ -335,6 +413,18 @@ public final class RuleEditor {
       }
     }
     transferInhibits();
+    retainedSheds.values().forEach(sheds -> sheds.forEach(this::addSuccessorNames));
+  }
+
+  /** The inhibits of the rules that wait for {@code shed} stop its restore. */
+  private void addSuccessorNames(RetainedShed shed) {
+    RuleState state = shed.state;
+    List<String> names = shed.successors.stream().map(Rule::name).toList();
+    if (!state.moving && !state.formerNames.containsAll(names)) {
+      state.retainFormerNames(
+          Stream.concat(state.formerNames.stream(), names.stream()).toList(), book.policy);
+      state.startRevision(index);
+    }
   }
 
   /** Covers the renamings that continue no shed, and those that had a state before the edit. */
@@ -342,7 +432,7 @@ public final class RuleEditor {
     for (RuleState state : inhibitedRemovals.isEmpty() ? List.<RuleState>of() : book.getRules()) {
       for (InhibitedRemoval removal :
           inhibitedRemovals.getOrDefault(state.rule.view(), List.of())) {
-        if (!state.removed && !state.moving && isRenaming(state.rule, removal.rule)) {
+        if (!state.removed && !state.moving && isSuccessor(state.rule, removal.rule)) {
           state.retainFormerNames(
               Stream.concat(state.formerNames.stream(), removal.names.stream()).toList(),
               book.policy);
@@ -504,7 +594,7 @@ public final class RuleEditor {
                       .filter(wildcard -> wildcard.name().equals(name))
                       .map(wildcard -> wildcard.withView(rule.view())))
               .limit(1)
-              .allMatch(inhibited -> isRenaming(rule, inhibited));
+              .allMatch(inhibited -> isSuccessor(rule, inhibited));
         });
   }
 
@@ -568,16 +658,13 @@ public final class RuleEditor {
    */
   private boolean isRenaming(Rule rule, Rule other) {
     return rule.view().equals(other.view())
-        && (hasSameCommands(rule, other)
+        && (rule.hasSameCommands(other)
             || (book.format5 && book.policy.areCounterparts(rule, other)));
   }
 
-  private static boolean hasSameCommands(Rule rule, Rule other) {
-    return rule.field().equals(other.field())
-        && rule.threshold() == other.threshold()
-        && rule.restoreThreshold() == other.restoreThreshold()
-        && rule.holdMs() == other.holdMs()
-        && rule.webhookUrl().equals(other.webhookUrl());
+  /** Returns whether {@code rule} takes the inhibits of {@code other}, on the same view. */
+  private boolean isSuccessor(Rule rule, Rule other) {
+    return isRenaming(rule, other) || (book.format5 && book.policy.isSameStage(rule, other));
   }
 
   /** Ends the retries of {@code command}, which the receiver may or may not have executed. */

@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -152,6 +154,30 @@ public final class RulePolicy {
     return viewSets.getOrDefault(formatSharedViewsKey(wildcard), ViewSet.EMPTY);
   }
 
+  /**
+   * Returns the test of whether a view is below {@code wildcard}. Its set is outdated while the
+   * owner of its ancestor is unreachable, so a view that only the {@linkplain #isSameStage same
+   * stage} of another ancestor counts as shared has moved there.
+   */
+  Predicate<ActorAddress> createCoverageTest(Rule wildcard) {
+    if (wildcard.below() == null) {
+      return _ -> true;
+    }
+    ViewSet views = getViewSet(wildcard);
+    ViewSet sharedViews = getSharedViews(wildcard);
+    List<ViewSet> movedViews =
+        listSiblings(wildcard).stream()
+            .filter(sibling ->
+                !getSharedViews(sibling).hasSameViews(ViewSet.EMPTY) && isSameStage(wildcard, sibling))
+            .map(this::getSharedViews)
+            .toList();
+    return view ->
+        views.containsView(view)
+            && (movedViews.isEmpty()
+                || sharedViews.containsView(view)
+                || movedViews.stream().noneMatch(set -> set.containsView(view)));
+  }
+
   /** Returns this policy if {@code wildcard} has those views already. */
   public RulePolicy withViews(Rule wildcard, LongStream views, LongStream sharedViews) {
     Map<String, ViewSet> changedSets = new HashMap<>();
@@ -214,10 +240,47 @@ public final class RulePolicy {
   }
 
   private static boolean hasSamePurpose(Rule rule, Rule other) {
+    return watchesSameLimit(rule, other) && rule.webhookUrl().equals(other.webhookUrl());
+  }
+
+  private static boolean watchesSameLimit(Rule rule, Rule other) {
     return rule.armed() == other.armed()
         && rule.field().equals(other.field())
-        && rule.shedsAbove() == other.shedsAbove()
-        && rule.webhookUrl().equals(other.webhookUrl());
+        && rule.shedsAbove() == other.shedsAbove();
+  }
+
+  /**
+   * Returns whether the rules come from sibling wildcards, and their shed thresholds have the same
+   * rank below their ancestors. Their webhooks may differ. A rule that has the same commands as one
+   * of the other ancestor corresponds to that one instead.
+   */
+  boolean isSameStage(Rule rule, Rule other) {
+    if (!hasOtherAncestor(rule, other) || !watchesSameLimit(rule, other)) {
+      return false;
+    }
+    List<Rule> stages = listStages(rule);
+    List<Rule> otherStages = listStages(other);
+    return countEarlierStages(rule, stages) == countEarlierStages(other, otherStages)
+        && otherStages.stream().noneMatch(rule::hasSameCommands)
+        && stages.stream().noneMatch(other::hasSameCommands);
+  }
+
+  private List<Rule> listStages(Rule rule) {
+    return wildcards.stream()
+        .filter(other ->
+            Objects.equals(other.below(), rule.below())
+                && other.view().type().equals(rule.view().type())
+                && watchesSameLimit(rule, other))
+        .toList();
+  }
+
+  private static long countEarlierStages(Rule rule, List<Rule> stages) {
+    return stages.stream()
+        .mapToLong(Rule::threshold)
+        .filter(threshold ->
+            rule.shedsAbove() ? threshold < rule.threshold() : threshold > rule.threshold())
+        .distinct()
+        .count();
   }
 
   /** Returns those that are not released. */

@@ -146,6 +146,11 @@ public final class RuleState {
     return getCommandRule().armed() && (lastAction != Action.RESTORE || pendingSequence != 0);
   }
 
+  /** Returns whether the rule is unrestored, and its last command has neither failed nor been lost. */
+  boolean hasStandingShed() {
+    return isUnrestored() && lastAction != Action.NONE;
+  }
+
   /** Returns whether the rule's condition may cause {@code action} next. */
   public boolean mayDecide(Action action) {
     return action != lastAction
