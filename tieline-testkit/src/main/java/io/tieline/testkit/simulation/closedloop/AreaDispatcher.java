@@ -116,6 +116,11 @@ final class AreaDispatcher {
         .listRules(new RuleFilter("", view, Selection.ALL, null), 100);
   }
 
+  /** A merge of rules with different webhooks continues no shed. */
+  private boolean hasTwoWebhooks() {
+    return !operations.contains(Operation.MERGE_OR_SPLIT) && restoreAfterMs % 2 == 0;
+  }
+
   private Rule createRule(String name, @Nullable String region) {
     return new Rule(
         name,
@@ -125,7 +130,7 @@ final class AreaDispatcher {
         AreaTransformer.RESTORE_BELOW_W,
         HOLD_MS,
         true,
-        "http://breaker",
+        hasTwoWebhooks() && AreaGrid.REGIONS.getLast().equals(region) ? "http://other-breaker" : "http://breaker",
         EXPIRY_MS,
         Rule.DEFAULT_MAX_HELD_PERCENT,
         MAX_CLOCK_LAG_MS,
