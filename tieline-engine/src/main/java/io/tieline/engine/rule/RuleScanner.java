@@ -11,6 +11,7 @@ import io.tieline.engine.rule.book.ScanRequest.Scope;
 import io.tieline.engine.rule.book.ScanResult;
 import io.tieline.protocol.link.RowLayout;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,6 @@ final class RuleScanner {
     return context
         .scans()
         .get()
-        .scanActors(context.replica().getGroupId(), request, List.of(), List.of(state.rule.view()));
+        .scanActors(context.replica().getGroupId(), request, List.of(), List.of(state.rule.view()), OptionalLong.empty());
   }
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -73,7 +74,8 @@ public final class ScanService {
             request.readVarInt(),
             ScanRequest.read(request),
             request.readList(WireReader::readVarInt),
-            request.readList(MapCodec::readAddress))
+            request.readList(MapCodec::readAddress),
+            OptionalLong.of(request.readLong()))
         .whenComplete((result, failure) -> {
           if (failure == null) {
             reply.onSuccess(result.write(new WireWriter()));
@@ -88,23 +90,30 @@ public final class ScanService {
    * are relative to some time after the call.
    *
    * @param path the type indexes of the views above {@code actors}, from the rule's view down
+   * @param expectedVersionSum {@link #sumVersions} in the partition that links {@code actors}
    */
   CompletableFuture<ScanReply> scanActors(
-      int partitionId, ScanRequest request, List<Integer> path, List<ActorAddress> actors) {
+      int partitionId, ScanRequest request, List<Integer> path, List<ActorAddress> actors, OptionalLong expectedVersionSum) {
     PartitionOwner owner = owners.apply(partitionId);
     if (owner != null) {
       SourceScan scan = new SourceScan(owner, request, weighers);
       GraphWalk walk = new GraphWalk(owner.getGraph(), scan);
       if (actors.stream().allMatch(actor -> walk.addActor(actor, path))) {
+        long versionSum = sumVersions(owner, actors);
         return walk.runSlices(loop, () -> owners.apply(partitionId) == owner)
             .thenCompose(complete -> {
+              if (expectedVersionSum.orElse(versionSum) != versionSum
+                  || sumVersions(owner, actors) != versionSum) {
+                throw new AdminException(
+                    "the scanned views of partition " + partitionId + " have another topology version");
+              }
               scan.completeReply();
               if (request.scope().startsRecording()) {
                 addHistory(
                     new RecorderKey(owner, request.condition().withoutSumThreshold(), path, actors),
                     scan);
               }
-              return scanRemoteInputs(partitionId, walk, request, scan.reply);
+              return scanRemoteInputs(owner, partitionId, walk, request, scan.reply);
             })
             .thenApply(replies -> scan.reply);
       }
@@ -112,6 +121,14 @@ public final class ScanService {
     return CompletableFuture.failedFuture(
         new AdminException(
             "this node does not own the scanned actors in partition " + partitionId));
+  }
+
+  /**
+   * A view's version changes with the sources below it. So a scan whose partitions agree on each
+   * link's version visits every source once, even while they activate an edit one after another.
+   */
+  private static long sumVersions(PartitionOwner owner, List<ActorAddress> actors) {
+    return actors.stream().mapToLong(owner.getGraph().getViews()::findDefinedVersion).sum();
   }
 
   private void addHistory(RecorderKey key, SourceScan scan) {
@@ -163,7 +180,7 @@ public final class ScanService {
   }
 
   private CompletableFuture<List<ScanReply>> scanRemoteInputs(
-      int partitionId, GraphWalk walk, ScanRequest request, ScanReply result) {
+      PartitionOwner owner, int partitionId, GraphWalk walk, ScanRequest request, ScanReply result) {
     List<CompletableFuture<ScanReply>> replies = new ArrayList<>();
     ScanRequest probe =
         new ScanRequest(
@@ -178,18 +195,19 @@ public final class ScanService {
                 .sendRequest(
                     partitionId,
                     destination.partitionId(),
-                    encodeArguments(request, destination.path(), actors),
-                    encodeArguments(probe, List.of(), List.of()))
+                    encodeArguments(request, destination.path(), actors, sumVersions(owner, actors)),
+                    encodeArguments(probe, List.of(), List.of(), 0))
                 .thenApply(reply -> result.addReply(new WireReader(reply)))));
     return AdminClient.runForEach(replies, reply -> reply);
   }
 
   private static byte[] encodeArguments(
-      ScanRequest request, List<Integer> path, List<ActorAddress> actors) {
+      ScanRequest request, List<Integer> path, List<ActorAddress> actors, long versionSum) {
     return request
         .write(new WireWriter())
         .writeList(path, (writer, typeIndex) -> writer.writeVarLong(typeIndex))
         .writeList(actors, MapCodec::writeAddress)
+        .writeLong(versionSum)
         .toByteArray();
   }
 }

@@ -53,6 +53,7 @@ final class RuleFixture {
   static final String REGION = "region/R1";
 
   final String[] sites = {"a", "a", "a", "b"};
+  final int[] firstMeters = {0, 10, 20, 30};
   final List<Decision> commands = new ArrayList<>();
   final List<Long> attemptTimesMs = new ArrayList<>();
   final SimulatedCluster cluster;
@@ -212,7 +213,7 @@ final class RuleFixture {
     for (int index = 0; index < transformerCount; index++) {
       List<String> meterIds =
           IntStream.concat(
-                  IntStream.range(10 * index, 10 * index + 10),
+                  IntStream.range(firstMeters[index], firstMeters[index] + 10),
                   IntStream.range(40, index == 0 ? 40 + addedMeterCount : 40))
               .filter(meter -> meter != removedMeter)
               .mapToObj(meter -> "M" + meter)
@@ -255,8 +256,12 @@ final class RuleFixture {
   }
 
   CompletableFuture<Boolean> startTopologyChange() {
+    return startTopologyChange("a");
+  }
+
+  CompletableFuture<Boolean> startTopologyChange(String site) {
     TopologyEditor editor =
-        new TopologyEditor(cluster.createAdminClient("a"), cluster.getNewestMap("a"));
+        new TopologyEditor(cluster.createAdminClient(site), cluster.getNewestMap(site));
     Graph graph = buildGraph();
     return editor
         .readTopology()
