@@ -17,7 +17,6 @@ No reproduction or fix was tried for the Kafka source's clock step below, or the
 
 From the developers' reading:
 
-- A rule accepts a scan whose source count equals its view's. While two equally large transformers swap their partitions, one can count twice and the other not at all. A restore would need two such scans in a row; a shed's record of the load needs one.
 - A step of the median clock during a failover of over 3 s makes the meters silent until they report.
 - A reading that a source's full buffer has refused can still reach a meter that was added again.
 - With two sites down, deferred readings can wait for both, and so can a Kafka partition's passes. No fix was tried; [one is sketched](withholding-brokers.md) for MQTT.

@@ -20,11 +20,24 @@ A single listing does not suffice: the destination of a move sees the same, and 
 One edit now gives a view to the rules of one `below` only.
 
 **Fourth fix.** The second fix caused a missing shed, which a model that tested it found. While the former `below`'s site was down, nothing dropped the view or marked it there, so the new rule never covered it.
-The new set's own mark now ends the wait, also from incomplete listings, unless the former rule would send the same commands. Until the heal, both rules can then shed the view.
+The new set's own mark now ends the wait, also from incomplete listings, unless the former rule would send the same commands. Until the heal, both rules could then shed the view.
+
+**Fifth fix.** A rule with another webhook cannot restore the former rule's shed, and shed the view again. Rules are now paired by their stage: the field, the direction and the rank of the threshold.
+The former rule keeps a view that it has shed, and only the new rule of that stage waits, so later stages still act. A view that only the new set marks as shared leaves the former rule of that stage, which ends the overlap of the fourth fix.
+
+| Option | Verdict |
+|---|---|
+| The new rule takes the state, and restores at its own webhook | That receiver has not opened the breaker |
+| The new rule takes the state, and restores at the former webhook | That receiver orders its commands by rule and view, and does not know the name |
+| The new rule's shed is refused until a dispatcher has restored | Leaves the load off until then |
+| The former rule keeps the view until a confirmed restore | A receiver that no longer controls the transformer would block the new rule for ever. So a failed command ends the wait too |
+
+Only the fix was built.
 
 **Cost.** A hold that is running at the handover starts anew. A shared view gets its second rules about 20 s late.
 
-**Limit.** A rule with another webhook cannot restore the former rule's shed, which awaits a dispatcher. It sheds too if the overload lasts, as it would if the move had come 5 s later.
+**Limit.** If the former rule's command fails, its state is `unknown` and awaits a dispatcher, and the new rule sheds an overload, as any rule does after `unknown`.
 
 **Test.** `WildcardRuleTest.aViewThatMovesBetweenTwoRulesIsShedOnce`, `aRuleWithOtherThresholdsContinuesTheShedOfAMovedView`, `rulesWithDifferentWebhooksNeverCoverAMovedViewTogether`,
+`aShedViewThatMovesToARuleWithAnotherWebhookIsShedOnce`, `aViewThatLeavesAnUnreachableAncestorIsShedOnce`, `anInhibitOfEitherRuleCoversAShedViewThatHasMoved`,
 `aViewThatMovesRepeatedlyIsShedOnceAndRestored`, `aMovedViewGetsItsNewRuleWhileTheFormerAncestorIsUnreachable` and `bothRulesCoverAViewThatGetsASecondAncestorOfOneType`.

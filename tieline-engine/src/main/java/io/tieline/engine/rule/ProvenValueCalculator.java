@@ -194,6 +194,17 @@ final class ProvenValueCalculator {
     }
   }
 
+  /** A long report interval keeps a source live after it has missed a report. */
+  private boolean isAwaited(Term term) {
+    return switch (term.status) {
+      case PROVEN -> false;
+      case HELD, UNVERIFIED -> true;
+      case OLD ->
+          graph.getTimeMs() - graph.getSources().getActivityMs(term.handle)
+              > assessor.getReportMs(term.handle);
+    };
+  }
+
   private void addView(ViewTerms view) {
     ProvenValue proven = reply.proven();
     SourceWeigher weigher = view.weigher;
@@ -216,7 +227,7 @@ final class ProvenValueCalculator {
           proven.unverifiedWeight = addWeights(proven.unverifiedWeight, term.weight);
         }
       }
-      if (term.status == Status.HELD || term.status == Status.UNVERIFIED) {
+      if (isAwaited(term)) {
         proven.maxReportMs = Math.max(proven.maxReportMs, assessor.getReportMs(term.handle));
       }
       if (!weigher.readsView()) {

@@ -210,15 +210,40 @@ final class OwnRestoreTest {
   }
 
   private Gateway startSlowMeters(long powerW) {
+    Gateway gateway = startSlowMeters(powerW, "");
+    gateway.periodMs = 30_000;
+    return gateway;
+  }
+
+  private Gateway startSlowMeters(long powerW, String feed) {
     fixture.shedEffectMs = 3_000;
     fixture.maxClockLagMs = 40_000;
     fixture.reportIntervalsS =
         IntStream.range(0, 10).boxed().collect(Collectors.toMap(meter -> "M" + meter, _ -> 30));
     fixture.cluster.waitForResult(fixture.startTopologyChange());
-    Gateway gateway = fixture.startGateway(0, 10, powerW, "");
+    Gateway gateway = fixture.startGateway(0, 10, powerW, feed);
     fixture.runFor(1_000);
-    gateway.periodMs = 30_000;
     return gateway;
+  }
+
+  /** The meters stay live for 90 s, and their values are unproven after 40 s. */
+  @Test
+  void aTimedRestoreWaitsForOverdueSlowMetersAfterTheirFeedReturns() {
+    fixture.restoreAfterMs = 20_000;
+    Gateway gateway = startSlowMeters(130, "feed");
+    fixture.applyPowerRule("transformer/T0", 1_000);
+    fixture.waitForCommand();
+    gateway.powerW = 60;
+    fixture.runFor(3_000);
+    gateway.running = false;
+    fixture.runFor(42_000);
+
+    gateway.heartbeatsOnly = true;
+    gateway.running = true;
+    fixture.runFor(8_000);
+
+    assertAwaitingRestore(true);
+    assertThat(fixture.waitForCommand()).isBetween(27_000L, 31_000L);
   }
 
   /** The shed takes 700 W of 1,300 W, and the rest later falls to 50 W. */
