@@ -9,6 +9,10 @@ places: in the socket of the node that serves it, on the way from there to an ow
 | Before the owner | A wall-clock deadline: nodes' clocks may differ and step. The owner's own monotonic clock, read first | The second. It costs one round trip, and gives up one more of the time that is left |
 | In the log | A check when the entry is applied; a second entry that confirms the first; a majority's proof just before the proposal | The proof |
 
+**The first wait cannot be bounded without the client.** In one history a client keeps a connection idle for a minute, and then sends an action. In another it sends the action at once, gives up, and a proxy or a network
+delivers the bytes a minute later, before the closure. The node reads the same bytes at the same times, and must run the first. Requiring `expires_unix_ms` would refuse every request that the docs of 0.3.0 describe, inhibits included.
+`HttpApiTest.anActionThatTheNetworkDelaysIsRefused` passes with that member, and is an expected failure without it.
+
 **The last wait cannot be removed.** In one history an entry reaches a follower, the owner commits it, replies and crashes. In another the owner crashes
 before it commits. The next owner has the same bytes, and must apply the entry because of the first. A second entry has the same two histories. So the proof only narrows
 the window from the owner's lease to one round trip, and the reply is then `unknown`. That is safe in both: the entry precedes every later action in the log,

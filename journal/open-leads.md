@@ -33,7 +33,6 @@ From the developers' reading:
 
 ## From the work on the storm
 
-- The same few transformers get their sheds 4 to 7 s after the hold in [every storm](storm-runs.md#why-the-last-were-last). Whether they move during their hold was not checked.
 - On a machine with a load average near 100, one `bench steady` still had unacknowledged readings 120 s after its load had ended. Three runs on idle cores were correct.
 - On the same machine, one `verify cluster --tls` never became fresh: 37 of a substation's 120 meters were silent, although all their readings were counted. A repeat passed.
   By reading, that is the [documented probation](../docs/event-identity.md): 32% of the verifier's meters, or 39 of 120, have a clock that is over 6 s fast. If the first reading of such a meter is late, the next ones seem early, and it is held until its delay has varied by at most 2 s for 30 s.
@@ -49,7 +48,6 @@ Seen once, or read in the code:
 
 - A resend of a boot-relative reading beside a lost segment split one outage in two, and so did `acknowledge-loss`.
 - One restarted gateway was slow to adopt a moved meter.
-- A transformer that moves between two healthy sites during a third site's takeover gets an `unknown` rule state.
 - With kills and a split, 99 meters had an extra outage, and a follower got `gap` three times after two kills. The writer of that run had blocked for over 6 s. A meter that was added again kept its old events below its former region.
 - With HiveMQ, a PUBACK that arrives while no delivered batch is unacknowledged may never be evaluated again.
 - No tester ran physically full disks, sustained overload, sources over TLS, or the quota and heap refusals of these fixes on real processes.

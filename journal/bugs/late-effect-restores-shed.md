@@ -22,6 +22,14 @@ The baseline now stores the exact sum (`ShedBaselineTest.aSampleKeepsTheExactTot
 **Cost.** After a shed without a visible effect, a sudden fall of the demand restores only after `restore_after_ms`. A gradual one must exceed the restore threshold by what fell until the effect's end.
 A receiver that changes no load needs `shed_effect_ms: 0`. `RepeatedShedTest.aSupersededRestoreEndsAManualShedIfItIsConfirmed` had such a receiver, which now takes 300 W.
 
-**Left.** A second stage that follows a visible effect by more than `shed_effect_ms`, and a late effect on a field that is no sum, such as a voltage. Only the first option excludes those.
+**Left.** A second stage that follows a visible effect by more than `shed_effect_ms`, and a late effect on a field that is no sum, such as a voltage. Only the first option excludes those, because each has a twin that must restore:
 
-**Test.** `OwnRestoreTest.aLateEffectDoesNotJustifyTheRestore`. `aLateSecondStageDoesNotJustifyTheRestore` is an expected failure.
+| The watched values | A late receiver | The twin |
+|---|---|---|
+| 8,000 W, 7,600 W within `shed_effect_ms`, and later 200 W | A second stage took 7,400 W | The demand fell, as in `aFallAfterTheEffectOfAShedRestores` |
+| 190 V until after `shed_effect_ms`, and later 230 V | The shed raised it | The shed was too small, and the cause of the sag ended |
+
+A receiver confirms a command once, and reports no stage. Waiting while a voltage shows no effect, as a sum does, would end nearly every restore on a voltage by its value: one that has shown an effect already awaits its restore.
+So `shed_effect_ms`, the user's statement of the receiver's longest delay, is the only evidence that separates them.
+
+**Test.** `OwnRestoreTest.aLateEffectDoesNotJustifyTheRestore`. `aLateSecondStageDoesNotJustifyTheRestore` and `aLateEffectOnAVoltageDoesNotJustifyTheRestore` are expected failures.

@@ -19,6 +19,9 @@
 So a fix is possible without timestamps, which the paragraph above denies too broadly. It is not built. A new owner would have to track each source's minimum from its predecessor's last logged hold on, in the path of
 every reading, and know that every delayed reading has arrived, which only a feed shows. The model assumes that.
 
+A later reading of the code, also without a build, found three more gaps between the model and the engine. The interval starts before the failure, so each source's value at the last logged hold is needed, which no replica keeps.
+The failed owner's view also has sources in other partitions, which do not learn of the failover in time to start tracking. And each delayed reading must itself be proven.
+
 **Cost.** About 4 bytes per pause in a logged hold.
 
 **Test.** `HoldTest.aHoldKeepsItsLongestEndWithTwoSecondsOfPauses`. `RuleFaultTest.sixChangesOfOwnerDoNotResetAHold` requires 20 s, and stays an expected failure.

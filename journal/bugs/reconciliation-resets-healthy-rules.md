@@ -12,6 +12,8 @@ and then forgot the last action of all its states that had not decided in its pr
 It takes no archived rule for such a view, and forgets none of its states. For the other views the newest export now wins, instead of the oldest.
 
 A view that was imported in the broken change still becomes `unknown`. Its origin may be the site that went back, and may have acted since.
+That includes a move between two healthy sites, as T1 of the test shows: the destination sees only an export, and not whether its origin lost entries afterward. Such a view can get its shed again, from the same rule,
+and is then restored only by `restore_after_ms` or a dispatcher. A fix needs the planner to name the exports between partitions that have both lost nothing. It was not built.
 
 **Limit**, from reading. If a view moved twice, both moves are lost, and a rule was removed between them, that rule comes back until the next `rules apply`.
 

@@ -30,6 +30,24 @@ The first simulations had no delay within a site, and the reading was then saved
 **Not measured** on the 120 servers. The last row of the first table is not explained by it. That transformer moved between the end of its hold and the confirmation, and its delay fits a restart at the change's end.
 In the simulator such a move pauses the hold for 0.5 s, and delays the shed by at most 0.8 s. A longer freeze, which loses the feed or [exceeds the pauses' 2 s](pauses-discard-whole-hold.md), is a guess.
 
-**What remains.** In three storms of 1M meters on 32 cores with this fix, the latest command still came 4.3, 6.0 and 7.1 s after its hold, with a p99 of 2.4 to 2.6 s. Those were not traced.
+**What remains.** In three storms of 1M meters on 32 cores with this fix, the latest command still came 4.3, 6.0 and 7.1 s after its hold, with a p99 of 2.4 to 2.6 s. Those were not traced on real processes.
 
-**Test.** `ReturningMeterHoldTest`.
+**A slow move, traced in the simulator.** One gateway has three transformers, whose meters report every 2 s. A fault starts at 15 or 30 different times of one transformer's overload. The table has the latest command, after its hold:
+
+| Fault | Sites 80 ms apart | 240 ms apart, which stands for a busy cluster |
+|---|---|---|
+| None | 2.1 s | 2.3 s |
+| Its owner loses power | 2.5 s | Not run |
+| Another transformer of the gateway moves to another site | 2.1 s | 6.6 s |
+| It moves itself | 3.3 s | 8.4 s |
+| It moves, and the destination's owner loses power | 3.5 s | 8.2 s |
+
+So a change of owner does not explain the storm's delays, and a slow move of any transformer of the gateway can. The frozen meters' readings stay unsaved for about 2 s, and hold back the feed's confirmation everywhere. The feed is lost, and then:
+
+- For the other transformer it returned after 300 ms. But its meters had turned held, which removes their values from the hold since their last readings, so the hold restarted.
+- The moved transformer was stale until its pauses exceeded 2 s.
+
+Both restarts cost the hold and a new confirmation, 4 s. Counting [each source's lowest value](pauses-discard-whole-hold.md) in a failover would cover neither. No fix was built: the first needs a recorder that takes back its subtraction when a feed returns,
+and a hold that ignores the samples within a pause, and an error in either sends a command on an old value.
+
+**Test.** `ReturningMeterHoldTest`. Its `aSlowMoveDoesNotDelayTheShedOfAnotherTransformer` is an expected failure.

@@ -3,15 +3,18 @@ package io.tieline.cli.http;
 import static io.tieline.cli.http.TestCluster.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tieline.cli.http.TestCluster.CommandResult;
 import io.tieline.cli.http.TestCluster.Reply;
 import io.tieline.devtools.emulator.NetworkState.Block;
 import io.tieline.devtools.process.JavaProcess;
+import io.tieline.testkit.issue.KnownIssue;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.WebSocketClient;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.StringWriter;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -88,6 +92,35 @@ class HttpApiTest {
             assertThat(
                     nodes.get("/v1/views/" + view).parseJson().path("value").path(field).asLong(-1))
                 .isEqualTo(expected));
+  }
+
+  /** The connections are open, and the requests' bytes arrive after their clients' 6 s. */
+  @Test
+  void anActionThatTheNetworkDelaysIsRefused() throws Exception {
+    URI uri = URI.create(nodes.url);
+    try (Socket dated = new Socket(uri.getHost(), uri.getPort());
+        Socket undated = new Socket(uri.getHost(), uri.getPort())) {
+      long expiresUnixMs = System.currentTimeMillis() + 6_000;
+      await().atMost(TIMEOUT).until(() -> System.currentTimeMillis() > expiresUnixMs);
+
+      assertThat(postConfirmation(dated, expiresUnixMs)).contains("action_expired");
+      String reply = postConfirmation(undated, null);
+      assertThat(reply).matches("(?s)HTTP/1.1 (200|503).*");
+      // A busy machine can refuse any action, so only a success shows that this one has run.
+      assumeThat(reply).startsWith("HTTP/1.1 200");
+      KnownIssue.expectFailure(
+          "action_expired", () -> assertThat(reply).contains("action_expired"));
+    }
+  }
+
+  private static String postConfirmation(Socket socket, @Nullable Long expiresUnixMs)
+      throws IOException {
+    String body = "{\"reason\": \"test\", \"expires_unix_ms\": " + expiresUnixMs + "}";
+    String head =
+        "POST /v1/rules/confirm HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: ";
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    socket.getOutputStream().write((head + body.length() + "\r\n\r\n" + body).getBytes(UTF_8));
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
   }
 
   @Test

@@ -144,6 +144,11 @@ final class RuleScanner {
     return context
         .scans()
         .get()
-        .scanActors(context.replica().getGroupId(), request, List.of(), List.of(state.rule.view()), OptionalLong.empty());
+        .scanActors(
+            context.replica().getGroupId(),
+            request,
+            List.of(),
+            List.of(state.rule.view()),
+            OptionalLong.empty());
   }
 }

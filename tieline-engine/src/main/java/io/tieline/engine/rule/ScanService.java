@@ -93,7 +93,11 @@ public final class ScanService {
    * @param expectedVersionSum {@link #sumVersions} in the partition that links {@code actors}
    */
   CompletableFuture<ScanReply> scanActors(
-      int partitionId, ScanRequest request, List<Integer> path, List<ActorAddress> actors, OptionalLong expectedVersionSum) {
+      int partitionId,
+      ScanRequest request,
+      List<Integer> path,
+      List<ActorAddress> actors,
+      OptionalLong expectedVersionSum) {
     PartitionOwner owner = owners.apply(partitionId);
     if (owner != null) {
       SourceScan scan = new SourceScan(owner, request, weighers);
@@ -105,7 +109,9 @@ public final class ScanService {
               if (expectedVersionSum.orElse(versionSum) != versionSum
                   || sumVersions(owner, actors) != versionSum) {
                 throw new AdminException(
-                    "the scanned views of partition " + partitionId + " have another topology version");
+                    "the scanned views of partition "
+                        + partitionId
+                        + " have another topology version");
               }
               scan.completeReply();
               if (request.scope().startsRecording()) {
@@ -180,7 +186,11 @@ public final class ScanService {
   }
 
   private CompletableFuture<List<ScanReply>> scanRemoteInputs(
-      PartitionOwner owner, int partitionId, GraphWalk walk, ScanRequest request, ScanReply result) {
+      PartitionOwner owner,
+      int partitionId,
+      GraphWalk walk,
+      ScanRequest request,
+      ScanReply result) {
     List<CompletableFuture<ScanReply>> replies = new ArrayList<>();
     ScanRequest probe =
         new ScanRequest(
@@ -195,7 +205,8 @@ public final class ScanService {
                 .sendRequest(
                     partitionId,
                     destination.partitionId(),
-                    encodeArguments(request, destination.path(), actors, sumVersions(owner, actors)),
+                    encodeArguments(
+                        request, destination.path(), actors, sumVersions(owner, actors)),
                     encodeArguments(probe, List.of(), List.of(), 0))
                 .thenApply(reply -> result.addReply(new WireReader(reply)))));
     return AdminClient.runForEach(replies, reply -> reply);

@@ -165,6 +165,22 @@ final class OwnRestoreTest {
         "RESTORE", () -> assertThat(fixture.listActions()).containsOnly(Action.SHED));
   }
 
+  /** The voltages equal those of a recovery that the shed has not caused, which must restore. */
+  @Test
+  void aLateEffectOnAVoltageDoesNotJustifyTheRestore() {
+    fixture.shedEffectMs = 1_000;
+    Gateway gateway = fixture.startGateway(0, 10, 200, "");
+    gateway.voltageMv = 190_000;
+    fixture.applyRule("transformer/T0", "min_voltage_mv", 207_000, 215_000, 1_000);
+    fixture.waitForCommand();
+    fixture.runFor(10_000);
+    gateway.powerW = 150;
+    gateway.voltageMv = 230_000;
+    fixture.runFor(3_000);
+    KnownIssue.expectFailure(
+        "RESTORE", () -> assertThat(fixture.listActions()).containsOnly(Action.SHED));
+  }
+
   @ParameterizedTest
   @CsvSource({"region/R1, min_voltage_mv", "meter/M39, voltage_mv"})
   void onlyARecoveryAfterTheEffectOfAShedRestoresAVoltage(String view, String field) {

@@ -8,6 +8,7 @@ import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.LinkedHashSet;
@@ -102,5 +103,29 @@ final class ReturningMeterHoldTest {
     powersW[1] = 10;
 
     assertThat(fixture.waitForCommand()).isLessThan(4_500);
+  }
+
+  /**
+   * Sites that are 300 ms apart lengthen the freeze of T1, whose readings then hold back the feed's
+   * confirmations for over a second. The overload, its hold and its confirmation take 2 s each.
+   */
+  @Test
+  void aSlowMoveDoesNotDelayTheShedOfAnotherTransformer() {
+    fixture
+        .cluster
+        .getNetwork()
+        .setBaseConditions(PathConditions.withDelay(5 * MS), PathConditions.withDelay(150 * MS));
+    runPeriod();
+    fixture.applyPowerRule("transformer/T0", 2_000);
+    fixture.runFor(3_000);
+
+    fixture.sites[1] = "b";
+    var _ = fixture.startTopologyChange();
+    fixture.runFor(500);
+    powersW[0] = 110;
+
+    long delayMs = fixture.waitForCommand();
+    assertThat(delayMs).isBetween(5_500L, 15_000L);
+    KnownIssue.expectFailure("to be less than", () -> assertThat(delayMs).isLessThan(8_500L));
   }
 }

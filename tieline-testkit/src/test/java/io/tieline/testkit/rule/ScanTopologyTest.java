@@ -45,7 +45,8 @@ final class ScanTopologyTest {
     SimulatedNode node = fixture.findOwner(REGION);
     PartitionClient partitions =
         new PartitionClient(
-            new AdminClient(node.getLoop(), node.getNode().getControlClient(), 0), fixture.cluster::getMergedMap);
+            new AdminClient(node.getLoop(), node.getNode().getControlClient(), 0),
+            fixture.cluster::getMergedMap);
     List<ProvenValue> results = new ArrayList<>();
 
     if (swapsMeters) {
@@ -79,12 +80,13 @@ final class ScanTopologyTest {
 
   private PartitionState findState(int partitionId) {
     return Objects.requireNonNull(
-            fixture.findOwner(REGION).getNode().getPartitionHost().findOwnedState(partitionId));
+        fixture.findOwner(REGION).getNode().getPartitionHost().findOwnedState(partitionId));
   }
 
   private ScanRequest createRequest(int partitionId) {
     PartitionState state = findState(partitionId);
-    ActorType type = state.getGraph().getType(state.getGraph().getSettings().findTypeIndex("region"));
+    ActorType type =
+        state.getGraph().getType(state.getGraph().getSettings().findTypeIndex("region"));
     Condition condition =
         Condition.create(state.getRules().getRules().iterator().next(), Action.SHED, type);
     return new ScanRequest(

@@ -240,7 +240,10 @@ class WildcardRuleTest {
     runAtPower(200);
 
     assertThat(listCommandsOfT3()).containsExactly("SHED a");
-    assertThat(fixture.listRules().removedRules()).map(RuleStatus::rule).map(Rule::name).containsExactly("b");
+    assertThat(fixture.listRules().removedRules())
+        .map(RuleStatus::rule)
+        .map(Rule::name)
+        .containsExactly("b");
   }
 
   @ParameterizedTest
@@ -255,7 +258,8 @@ class WildcardRuleTest {
 
     OperatorRequest restore =
         new OperatorRequest("b", ActorAddress.parse("transformer/T3"), "", "test");
-    cluster.waitForResult(fixture.createOperations("a").decideAction(restore, Action.RESTORE, false));
+    cluster.waitForResult(
+        fixture.createOperations("a").decideAction(restore, Action.RESTORE, false));
     runAtPower(200);
     assertThat(listCommandsOfT3()).isEmpty();
 
@@ -273,7 +277,8 @@ class WildcardRuleTest {
       fixture.name = name;
       fixture.below = ActorAddress.parse("substation/S-" + name.charAt(0));
       fixture.webhookUrl = "http://" + name.charAt(0);
-      rules.add(fixture.createRule(WILDCARD, "load_percent", name.endsWith("1") ? 120 : 150, 80, 500));
+      rules.add(
+          fixture.createRule(WILDCARD, "load_percent", name.endsWith("1") ? 120 : 150, 80, 500));
     }
     fixture.applyRules(rules.toArray(Rule[]::new));
     runAtPower(130);
@@ -305,7 +310,8 @@ class WildcardRuleTest {
       fixture.runFor(3_000);
     }
 
-    assertThat(listCommandsOf("T1")).containsExactly("SHED b", "RESTORE " + restoringRule, "SHED a");
+    assertThat(listCommandsOf("T1"))
+        .containsExactly("SHED b", "RESTORE " + restoringRule, "SHED a");
   }
 
   @Test

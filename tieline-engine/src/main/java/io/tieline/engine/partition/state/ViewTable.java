@@ -159,7 +159,10 @@ public final class ViewTable {
     return arrivingViews.nextSetBit(firstView);
   }
 
-  /** Returns the version of an owned view's definition, the one expected of a remote view, or else 0. */
+  /**
+   * Returns the version of an owned view's definition, the one expected of a remote view, or else
+   * 0.
+   */
   public long findDefinedVersion(ActorAddress address) {
     int view = findView(address);
     return view < 0 ? 0 : topologyVersions[view];

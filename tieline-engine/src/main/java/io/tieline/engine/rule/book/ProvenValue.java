@@ -47,7 +47,9 @@ public final class ProvenValue {
 
   public long unverifiedWeight;
 
-  /** The longest time that a held, unverified or overdue source may need to report; 0 without one. */
+  /**
+   * The longest time that a held, unverified or overdue source may need to report; 0 without one.
+   */
   public long maxReportMs;
 
   private Aggregation aggregation = Aggregation.SUM;

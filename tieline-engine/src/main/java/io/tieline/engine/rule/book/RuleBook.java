@@ -194,7 +194,9 @@ public final class RuleBook {
     handOverView(index, rules.get(proposal.getKey()), graph);
   }
 
-  /** Gives the view to its present rules, if {@code state} has kept it for a shed that has ended. */
+  /**
+   * Gives the view to its present rules, if {@code state} has kept it for a shed that has ended.
+   */
   private void handOverView(long index, @Nullable RuleState state, ActorGraph graph) {
     if (format5
         && state != null

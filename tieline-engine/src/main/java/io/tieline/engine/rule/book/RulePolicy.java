@@ -168,7 +168,8 @@ public final class RulePolicy {
     List<ViewSet> movedViews =
         listSiblings(wildcard).stream()
             .filter(sibling ->
-                !getSharedViews(sibling).hasSameViews(ViewSet.EMPTY) && isSameStage(wildcard, sibling))
+                !getSharedViews(sibling).hasSameViews(ViewSet.EMPTY)
+                    && isSameStage(wildcard, sibling))
             .map(this::getSharedViews)
             .toList();
     return view ->

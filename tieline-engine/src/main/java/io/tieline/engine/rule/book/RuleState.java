@@ -146,7 +146,9 @@ public final class RuleState {
     return getCommandRule().armed() && (lastAction != Action.RESTORE || pendingSequence != 0);
   }
 
-  /** Returns whether the rule is unrestored, and its last command has neither failed nor been lost. */
+  /**
+   * Returns whether the rule is unrestored, and its last command has neither failed nor been lost.
+   */
   boolean hasStandingShed() {
     return isUnrestored() && lastAction != Action.NONE;
   }

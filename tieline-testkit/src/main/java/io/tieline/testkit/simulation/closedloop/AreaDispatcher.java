@@ -130,7 +130,9 @@ final class AreaDispatcher {
         AreaTransformer.RESTORE_BELOW_W,
         HOLD_MS,
         true,
-        hasTwoWebhooks() && AreaGrid.REGIONS.getLast().equals(region) ? "http://other-breaker" : "http://breaker",
+        hasTwoWebhooks() && AreaGrid.REGIONS.getLast().equals(region)
+            ? "http://other-breaker"
+            : "http://breaker",
         EXPIRY_MS,
         Rule.DEFAULT_MAX_HELD_PERCENT,
         MAX_CLOCK_LAG_MS,
