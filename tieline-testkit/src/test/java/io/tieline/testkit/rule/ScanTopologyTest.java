@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
 import io.tieline.engine.partition.replica.PartitionState;
+import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.Condition;
@@ -58,7 +59,7 @@ final class ScanTopologyTest {
     }
     CompletableFuture<Boolean> change = fixture.startTopologyChange("b");
     while (!change.isDone()) {
-      ViewTable views = findState(partitionId).getGraph().getViews();
+      ViewTable views = Objects.requireNonNull(findState(partitionId).getGraph()).getViews();
       WireWriter arguments =
           request
               .write(new WireWriter())
@@ -85,8 +86,8 @@ final class ScanTopologyTest {
 
   private ScanRequest createRequest(int partitionId) {
     PartitionState state = findState(partitionId);
-    ActorType type =
-        state.getGraph().getType(state.getGraph().getSettings().findTypeIndex("region"));
+    ActorGraph graph = Objects.requireNonNull(state.getGraph());
+    ActorType type = graph.getType(graph.getSettings().findTypeIndex("region"));
     Condition condition =
         Condition.create(state.getRules().getRules().iterator().next(), Action.SHED, type);
     return new ScanRequest(

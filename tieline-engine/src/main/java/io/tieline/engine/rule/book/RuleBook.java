@@ -191,22 +191,7 @@ public final class RuleBook {
               + proposal.rule()
               + " has changed, decided or started to move meanwhile; check its state and repeat the command");
     }
-    handOverView(index, rules.get(proposal.getKey()), graph);
-  }
-
-  /**
-   * Gives the view to its present rules, if {@code state} has kept it for a shed that has ended.
-   */
-  private void handOverView(long index, @Nullable RuleState state, ActorGraph graph) {
-    if (format5
-        && state != null
-        && state.wildcard
-        && !state.removed
-        && !state.moving
-        && !state.hasStandingShed()
-        && !policy.createCoverageTest(state.rule).test(state.rule.view())) {
-      new RuleEditor(this, index, graph, true).handOverView(state.rule.view());
-    }
+    RuleEditor.handOverView(this, index, rules.get(proposal.getKey()), graph);
   }
 
   /** Applies an entry that an owner proposed. {@code version} is that of the entry. */
@@ -277,7 +262,7 @@ public final class RuleBook {
       if (state.lastAction != Action.RESTORE && state.unconfirmedAction != Action.RESTORE) {
         state.shedTimeMs = graph.getTimeMs();
       }
-      handOverView(index, state, graph);
+      RuleEditor.handOverView(this, index, state, graph);
       return;
     }
     if (!format5 || state.moving) {

@@ -186,10 +186,13 @@ public final class RuleEditor {
     }
   }
 
-  /** Ends a {@link RetainedShed} of {@code view}, which must not be moving. */
-  void handOverView(ActorAddress view) {
-    isEditedView = view::equals;
-    putWildcardRules(mergePolicy(RulePolicy.EMPTY), Set.of());
+  /** Gives the view to its present rules, if {@code state} was a {@link RetainedShed} until now. */
+  static void handOverView(RuleBook book, long index, @Nullable RuleState state, ActorGraph graph) {
+    if (book.format5 && state != null && state.hasOutlivedCoverage(book.policy)) {
+      RuleEditor editor = new RuleEditor(book, index, graph, true);
+      editor.isEditedView = state.rule.view()::equals;
+      editor.putWildcardRules(editor.mergePolicy(RulePolicy.EMPTY), Set.of());
+    }
   }
 
   private boolean hasView(Rule rule) {

@@ -153,6 +153,17 @@ public final class RuleState {
     return isUnrestored() && lastAction != Action.NONE;
   }
 
+  /**
+   * Returns whether the view has left the rule's {@link Rule#below}, and no shed keeps the state.
+   */
+  boolean hasOutlivedCoverage(RulePolicy policy) {
+    return wildcard
+        && !removed
+        && !moving
+        && !hasStandingShed()
+        && !policy.createCoverageTest(rule).test(rule.view());
+  }
+
   /** Returns whether the rule's condition may cause {@code action} next. */
   public boolean mayDecide(Action action) {
     return action != lastAction
