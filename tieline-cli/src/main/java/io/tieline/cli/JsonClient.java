@@ -27,6 +27,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class JsonClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** A response's body, and the URL of the node that sent it. */
+  public record Reply(String url, JsonNode body) {}
+
   private JsonClient() {}
 
   public static String encodeAddress(ActorAddress address) {
@@ -51,14 +54,16 @@ public final class JsonClient {
       throws IOException, InterruptedException {
     JsonNode cluster =
         sendRequest(
-            connection,
-            "GET",
-            "/v1/cluster",
-            TIMEOUT,
-            body ->
-                body.hasNonNull("cluster_id")
-                    ? ""
-                    : "the node has not joined a cluster yet; a new cluster needs 'tieline cluster init'");
+                connection,
+                connection.getUrls(),
+                "GET",
+                "/v1/cluster",
+                TIMEOUT,
+                body ->
+                    body.hasNonNull("cluster_id")
+                        ? ""
+                        : "the node has not joined a cluster yet; a new cluster needs 'tieline cluster init'")
+            .body();
     String actualRole = cluster.path("role").asString("");
     if (!parseRole(actualRole).includes(parseRole(role))) {
       throw new IllegalArgumentException(
@@ -85,18 +90,25 @@ public final class JsonClient {
   /** Like {@link #fetchJson(ConnectionOptions, String)}, with a {@code timeout} for each node. */
   public static JsonNode fetchJson(ConnectionOptions connection, String path, Duration timeout)
       throws IOException, InterruptedException {
-    return sendRequest(connection, "GET", path, timeout, body -> "");
+    return sendRequest(connection, connection.getUrls(), "GET", path, timeout, body -> "").body();
+  }
+
+  /** Like {@link #fetchJson(ConnectionOptions, String)}, but asks {@code urls} in their order. */
+  public static Reply fetchReply(ConnectionOptions connection, List<String> urls, String path)
+      throws IOException, InterruptedException {
+    return sendRequest(connection, urls, "GET", path, TIMEOUT, body -> "");
   }
 
   /** Like {@link #fetchJson}, with any idempotent {@code method} that takes no body. */
   public static JsonNode sendRequest(ConnectionOptions connection, String method, String path)
       throws IOException, InterruptedException {
-    return sendRequest(connection, method, path, TIMEOUT, body -> "");
+    return sendRequest(connection, connection.getUrls(), method, path, TIMEOUT, body -> "").body();
   }
 
   /** {@code problemFinder} returns why the next node must be asked instead, or an empty string. */
-  private static JsonNode sendRequest(
+  private static Reply sendRequest(
       ConnectionOptions connection,
+      List<String> urls,
       String method,
       String path,
       Duration timeout,
@@ -105,7 +117,7 @@ public final class JsonClient {
     Credentials credentials = connection.getCredentials();
     List<String> failures = new ArrayList<>();
     try (HttpClient http = credentials.createHttpClient()) {
-      for (String url : connection.getUrls()) {
+      for (String url : urls) {
         try {
           HttpResponse<String> response =
               http.send(
@@ -119,7 +131,7 @@ public final class JsonClient {
           if (response.statusCode() == 200) {
             String problem = problemFinder.apply(body);
             if (problem.isEmpty()) {
-              return body;
+              return new Reply(url, body);
             }
             failures.add(url + ": " + problem);
             continue;

@@ -91,22 +91,23 @@ public final class EventsCommand implements Callable<Integer> {
     if (follow && newestFirst) {
       throw new IllegalArgumentException("--follow and --newest-first exclude each other");
     }
+    NodeSelector nodes = new NodeSelector(connection);
     if (follow) {
-      followEvents();
+      followEvents(nodes);
     } else {
-      printPage();
+      printPage(nodes);
     }
     return 0;
   }
 
   /** Fills the page, because a node may return a short one. */
-  private void printPage() throws IOException, InterruptedException {
+  private void printPage(NodeSelector nodes) throws IOException, InterruptedException {
     int pageSize = Math.min(limit, EventQuery.MAX_LIMIT);
     List<JsonNode> events = new ArrayList<>();
     boolean gap = false;
     ObjectNode page;
     do {
-      page = (ObjectNode) fetchPage(pageSize - events.size(), 0);
+      page = (ObjectNode) fetchPage(nodes, pageSize - events.size(), 0);
       page.path("events").forEach(events::add);
       gap |= page.path("gap").asBoolean();
     } while (page.path("has_more").asBoolean() && events.size() < pageSize);
@@ -123,10 +124,11 @@ public final class EventsCommand implements Callable<Integer> {
             + (page.path("has_more").asBoolean() ? " Next page: --cursor " + cursor : ""));
   }
 
-  private void followEvents() throws IOException, InterruptedException {
+  private void followEvents(NodeSelector nodes) throws IOException, InterruptedException {
     boolean hasDefaultStart = range.fromUnixMs == null && cursor.isEmpty();
+    FollowerStart start = new FollowerStart(System.currentTimeMillis() - 2 * WAIT_MS);
     if (hasDefaultStart) {
-      range.fromUnixMs = System.currentTimeMillis() - 2 * WAIT_MS;
+      range.fromUnixMs = start.findFromUnixMs();
     }
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
     PrintWriter errors = command.commandLine().getErr();
@@ -138,21 +140,23 @@ public final class EventsCommand implements Callable<Integer> {
       try {
         JsonNode page =
             fetchPage(
+                nodes,
                 limit,
                 first
                     ? 0
                     : Math.clamp(
                         TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime()), 0, WAIT_MS));
         errors.print(page.path("gap").asBoolean() ? GAP_MESSAGE : "");
-        page.path("events").forEach(event -> output.printResult(event, formatEvent(event)));
+        page.path("events")
+            .valueStream()
+            .filter(event -> !start.isEarlier(event))
+            .forEach(event -> output.printResult(event, formatEvent(event)));
         problem = range.describeOmissions(page);
-        if (hasDefaultStart
-            && !page.path("has_more").asBoolean()
-            && page.path("unreachable_sites").isEmpty()) {
-          // The cursor has passed the earlier events. A new one may be dated a silence timeout
-          // back.
-          range.fromUnixMs = null;
+        if (hasDefaultStart) {
+          start.addPage(page);
+          range.fromUnixMs = start.findFromUnixMs();
         }
+        nodes.startProbe(page, formatPath(1, 0));
       } catch (IOException exception) {
         if (first) {
           throw exception;
@@ -168,22 +172,24 @@ public final class EventsCommand implements Callable<Integer> {
     }
   }
 
-  private JsonNode fetchPage(int pageSize, long waitMs) throws IOException, InterruptedException {
-    JsonNode page =
-        JsonClient.fetchJson(
-            connection,
-            String.format(
-                "/v1/events?view=%s&type=%s&view_type=%s&order=%s&limit=%s&cursor=%s&wait_ms=%s%s",
-                JsonClient.encodeSegment(view.isEmpty() ? viewParameter : view),
-                JsonClient.encodeSegment(String.join(",", types)),
-                JsonClient.encodeSegment(String.join(",", viewTypes)),
-                newestFirst ? "newest_first" : "oldest_first",
-                pageSize,
-                JsonClient.encodeSegment(cursor),
-                waitMs,
-                range.formatParameters()));
+  private JsonNode fetchPage(NodeSelector nodes, int pageSize, long waitMs)
+      throws IOException, InterruptedException {
+    JsonNode page = nodes.fetchPage(formatPath(pageSize, waitMs));
     cursor = page.path("next_cursor").asString();
     return page;
+  }
+
+  private String formatPath(int pageSize, long waitMs) {
+    return String.format(
+        "/v1/events?view=%s&type=%s&view_type=%s&order=%s&limit=%s&cursor=%s&wait_ms=%s%s",
+        JsonClient.encodeSegment(view.isEmpty() ? viewParameter : view),
+        JsonClient.encodeSegment(String.join(",", types)),
+        JsonClient.encodeSegment(String.join(",", viewTypes)),
+        newestFirst ? "newest_first" : "oldest_first",
+        pageSize,
+        JsonClient.encodeSegment(cursor),
+        waitMs,
+        range.formatParameters());
   }
 
   private static String formatEvent(JsonNode event) {
