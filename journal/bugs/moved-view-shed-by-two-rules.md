@@ -32,7 +32,8 @@ The former rule keeps a view that it has shed, and only the new rule of that sta
 | The new rule's shed is refused until a dispatcher has restored | Leaves the load off until then |
 | The former rule keeps the view until a confirmed restore | A receiver that no longer controls the transformer would block the new rule for ever. So a failed command ends the wait too |
 
-Only the fix was built.
+Only the fix was built. Its first version made a rule lose a view with two ancestors after an incomplete listing, which cleared that set's mark. A mark now lasts while the view is in both sets
+(`bothRulesKeepASharedViewAcrossANetworkPartition`).
 
 **Cost.** A hold that is running at the handover starts anew. A shared view gets its second rules about 20 s late.
 

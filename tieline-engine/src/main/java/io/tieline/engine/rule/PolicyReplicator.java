@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -137,7 +138,7 @@ final class PolicyReplicator {
         book.policy.withViews(
             wildcard,
             LongStream.concat(result.views().streamHashes(), retained.streamHashes()),
-            findSharedViews(wildcard, result.views()));
+            findSharedViews(wildcard, result.views(), retained));
     if (policy == book.policy) {
       return;
     }
@@ -153,22 +154,29 @@ final class PolicyReplicator {
     }
   }
 
-  /** Returns {@link RulePolicy#getSharedViews} after a listing of {@code listedViews}. */
-  private LongStream findSharedViews(Rule wildcard, ViewSet listedViews) {
+  /**
+   * Returns {@link RulePolicy#getSharedViews} after a listing of {@code listedViews}. A view stays
+   * shared while it is in both sets, because the rule would otherwise lose it to the other one.
+   */
+  private LongStream findSharedViews(Rule wildcard, ViewSet listedViews, ViewSet retainedViews) {
     String key = RulePolicy.formatViewSetKey(wildcard);
     List<ViewSet> otherSets = book.policy.listOtherViewSets(wildcard);
+    LongPredicate isInOtherSet = hash -> otherSets.stream().anyMatch(set -> set.containsHash(hash));
     Map<Long, Integer> formerCounts = sharedListingCounts.getOrDefault(key, Map.of());
     Map<Long, Integer> counts = new HashMap<>();
     listedViews
         .streamHashes()
-        .filter(hash -> otherSets.stream().anyMatch(set -> set.containsHash(hash)))
+        .filter(isInOtherSet)
         .forEach(hash -> counts.put(hash, formerCounts.getOrDefault(hash, 0) + 1));
     sharedListingCounts.put(key, counts);
-    ViewSet sharedViews = book.policy.getSharedViews(wildcard);
-    return counts.entrySet().stream()
-        .filter(entry ->
-            entry.getValue() >= MIN_SHARED_LISTING_COUNT
-                || sharedViews.containsHash(entry.getKey()))
-        .mapToLong(Map.Entry::getKey);
+    return LongStream.concat(
+        book.policy
+            .getSharedViews(wildcard)
+            .streamHashes()
+            .filter(hash -> listedViews.containsHash(hash) || retainedViews.containsHash(hash))
+            .filter(isInOtherSet),
+        counts.entrySet().stream()
+            .filter(entry -> entry.getValue() >= MIN_SHARED_LISTING_COUNT)
+            .mapToLong(Map.Entry::getKey));
   }
 }

@@ -23,6 +23,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -393,6 +394,41 @@ class WildcardRuleTest {
 
     runAtPower(200);
     assertThat(listCommandsOfT3()).containsExactly("SHED a", "SHED b");
+  }
+
+  /** The owner of R2 cannot list T3 meanwhile, which must not count as its move to R1. */
+  @Test
+  void bothRulesKeepASharedViewAcrossANetworkPartition() {
+    ViewDefinition region =
+        new ViewDefinition(
+            ActorAddress.parse("region/R2"),
+            "a",
+            List.of("R2"),
+            List.of(),
+            "",
+            List.of(),
+            List.of(ActorAddress.parse("substation/S-b")),
+            Map.of());
+    fixture.graphEditor =
+        graph -> new Graph(Stream.concat(graph.views().stream(), Stream.of(region)).toList());
+    changeTopology();
+    List<Rule> rules = new ArrayList<>();
+    for (String regionId : List.of("R1", "R2")) {
+      fixture.name = regionId;
+      fixture.below = new ActorAddress("region", regionId);
+      fixture.webhookUrl = "http://" + regionId;
+      rules.add(fixture.createRule(WILDCARD, "load_percent", 120, 80, 500));
+    }
+    fixture.applyRules(rules.toArray(Rule[]::new));
+    fixture.runFor(20_000);
+
+    cluster.getNetwork().isolate("b");
+    fixture.runFor(8_000);
+    cluster.getNetwork().heal();
+    fixture.runFor(5_000);
+
+    runAtPower(200);
+    assertThat(listCommandsOfT3()).containsExactlyInAnyOrder("SHED R1", "SHED R2");
   }
 
   private static ViewDefinition addInput(ViewDefinition view, String address) {
