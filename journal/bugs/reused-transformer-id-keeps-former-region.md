@@ -13,6 +13,9 @@ A tester of that fix showed on real processes that the former region's indices f
 The `view` of a request keeps all incarnations of its id: a transformer is also removed when its only meter is replaced in two changes.
 Recording every addition was rejected: a grid that is loaded by one `topology apply` would have a record for each actor.
 
+**A wrong guess.** The first version of this fix no longer asked which ids exist, and listed an incarnation for every removed view. A scope then named each meter that had left a replaced transformer, which exceeds a request's 4 MB at about 500,000 meters.
+An id now has incarnations only if they differ. That was found by reading, and no test has that size.
+
 **Cost.** 8 bytes for each removed meter, and a record for each departure of a view instead of only its last, both for 401 days. One more round trip to resolve a `view` with moved meters, if any meter was removed. The result is cached for 30 s.
 
 **Limits.** Incarnations are told apart by recorded times. If two sites' clocks differ by more than the time between a removal and the next use of the id, events of that interval can go to the wrong one.

@@ -1,5 +1,7 @@
 package io.tieline.engine.timeline;
 
+import io.tieline.engine.partition.state.ViewTable;
+import io.tieline.engine.recording.EventRows;
 import io.tieline.engine.recording.FormerLinks;
 import io.tieline.engine.recording.FormerLinks.DepartedView;
 import io.tieline.engine.recording.FormerLinks.MovedSource;
@@ -11,6 +13,8 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +32,15 @@ import java.util.stream.LongStream;
 final class FormerLinkRead {
   static final OwnerCalls.Method METHOD =
       createMethod("partition.former-links", FormerLinkRead::writeLinks);
+
+  /** Lists the keys of the scope whose views the partition owns. */
+  static final OwnerCalls.Method PRESENCE_METHOD =
+      new OwnerCalls.Method(
+          "partition.present-views",
+          false,
+          (recording, scope, _) ->
+              CompletableFuture.completedFuture(
+                  writePresentKeys(recording.graph().getViews(), scope)));
 
   /** Lists the removals of the sources that the scope names. */
   static final OwnerCalls.Method REMOVAL_METHOD =
@@ -50,6 +63,7 @@ final class FormerLinkRead {
   private final Map<Long, Set<Removal>> removalsByKey = new HashMap<>();
   private final Map<Departure, Set<Long>> parentKeys = new HashMap<>();
   private final Set<Removal> includedRemovals = new HashSet<>();
+  private final Set<Long> unusedKeys = new HashSet<>();
   private final Set<Integer> partitionsWithRemovedSources = new HashSet<>();
 
   // The moved sources, by the replies of the last round.
@@ -73,11 +87,9 @@ final class FormerLinkRead {
     removedSources.clear();
     return calls
         .callOwners(map, METHOD, views, 0, _ -> new WireWriter(), this::addReply)
+        .thenCompose(this::findUnusedKeys)
         .thenCompose(unreachableSites -> {
-          Scope found =
-              presentViews
-                  .withUnreachableSites(unreachableSites)
-                  .addActors(LongStream.empty(), listRemovedViews());
+          Scope found = addRemovedViews(presentViews.withUnreachableSites(unreachableSites));
           return found.digest() == views.digest() ? addSources(found) : runRound(found);
         });
   }
@@ -101,25 +113,62 @@ final class FormerLinkRead {
     }
   }
 
-  /** Includes further removed views, and lists the incarnations of each id that has a member. */
-  private List<Incarnation> listRemovedViews() {
-    includedRemovals.addAll(
-        removalsByKey.values().stream()
-            .flatMap(Set::stream)
-            .filter(removal -> hasIncludedParent(removal.departure()))
-            .toList());
-    List<Incarnation> views = new ArrayList<>();
+  /** Includes further removed views, and asks the owners whether their ids are in use. */
+  private CompletableFuture<List<String>> findUnusedKeys(List<String> unreachableSites) {
+    List<Removal> found = new ArrayList<>();
+    // Each pass can find the children of a view that the previous one has included.
+    while (found.addAll(listFurtherRemovals())) {
+      includedRemovals.addAll(found);
+    }
+    long[] keys =
+        found.stream()
+            .mapToLong(removal -> removal.departure().key())
+            .filter(key -> !presentViews.containsKey(key))
+            .toArray();
+    Arrays.stream(keys).forEach(unusedKeys::add);
+    return keys.length == 0
+        ? CompletableFuture.completedFuture(unreachableSites)
+        : calls.callOwners(
+            map,
+            PRESENCE_METHOD,
+            Scope.create(Arrays.stream(keys), unreachableSites),
+            0,
+            _ -> new WireWriter(),
+            (_, reply) -> reply.readList(WireReader::readLong).forEach(unusedKeys::remove));
+  }
+
+  private List<Removal> listFurtherRemovals() {
+    return removalsByKey.values().stream()
+        .flatMap(Set::stream)
+        .filter(removal ->
+            !includedRemovals.contains(removal) && hasIncludedParent(removal.departure()))
+        .toList();
+  }
+
+  /**
+   * The last incarnation of an unused id has no end, so an id needs incarnations only if they
+   * differ. Otherwise the scope would name every source that has left a replaced view.
+   */
+  private Scope addRemovedViews(Scope views) {
+    LongStream.Builder keys = LongStream.builder();
+    List<Incarnation> incarnations = new ArrayList<>();
     removalsByKey.forEach((key, removals) -> {
-      if (presentViews.containsKey(key) || removals.stream().anyMatch(includedRemovals::contains)) {
+      Removal last = Collections.max(removals, Comparator.comparingLong(Removal::endMs));
+      boolean includesKey =
+          views.containsKey(key) || (unusedKeys.contains(key) && includedRemovals.contains(last));
+      if (includesKey) {
+        keys.add(key);
+      }
+      if (removals.stream().anyMatch(each -> includedRemovals.contains(each) != includesKey)) {
         for (Removal removal : removals) {
           boolean included = includedRemovals.contains(removal);
-          views.add(
+          incarnations.add(
               new Incarnation(
                   key, removal.endMs(), included ? Membership.INCLUDED : Membership.BY_PARENT));
         }
       }
     });
-    return views;
+    return views.addActors(keys.build(), incarnations);
   }
 
   /** It compares versions, because the partitions apply one change at different times. */
@@ -157,6 +206,17 @@ final class FormerLinkRead {
               .withUnreachableSites(unreachableSites)
               .addActors(LongStream.empty(), predecessors);
         });
+  }
+
+  private static WireWriter writePresentKeys(ViewTable views, Scope scope) {
+    List<Long> keys =
+        Arrays.stream(views.getOrder())
+            .mapToObj(views::getNode)
+            .filter(node -> !node.isRemote())
+            .map(node -> EventRows.computeKey(node.address().toString()))
+            .filter(scope::containsKey)
+            .toList();
+    return new WireWriter().writeList(keys, WireWriter::writeLong);
   }
 
   private static OwnerCalls.Method createMethod(String name, ReplyWriter writer) {

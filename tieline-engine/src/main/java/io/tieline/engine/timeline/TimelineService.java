@@ -75,6 +75,7 @@ public final class TimelineService {
             SampleRead.METHOD,
             ReportRead.METHOD,
             FormerLinkRead.METHOD,
+            FormerLinkRead.PRESENCE_METHOD,
             FormerLinkRead.REMOVAL_METHOD)
         .forEach(method -> calls.registerMethod(server, method));
     server.register(EventQuery.METHOD, Role.VIEWER, this::handleEventQuery);

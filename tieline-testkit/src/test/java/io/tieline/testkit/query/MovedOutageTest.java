@@ -88,6 +88,20 @@ class MovedOutageTest {
         .containsExactly("meter/M30", "transformer/T2");
   }
 
+  @Test
+  void aSubstationThatIsAddedAgainKeepsItsRemovedTransformersInTheRegion() {
+    OutageFixture fixture = createFixture(false);
+    interruptSupply(fixture, List.of("M30"));
+    OutageFixture.listMeters(3).forEach(fixture.grid::removeMeter);
+    fixture.grid.applyTopology();
+    fixture.grid.placeTransformer("T9", "S2", "a");
+    fixture.grid.placeMeter("M11", "T9");
+    fixture.grid.applyTopology();
+
+    assertThat(countInterruptions(fixture, "region/R", "substation/S1", "substation/S2"))
+        .containsExactly(1L, 0L, 1L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRemovedMetersOutagesStayWithItsLastParent(boolean hasSmallPartitions) {
