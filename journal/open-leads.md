@@ -13,7 +13,7 @@ Failures that the developers, also models, saw and did not trace:
 - `verify cluster` on shared cores reported 202 `SLOW_REPLY` and 156 `SLOW_HEAL` on 34799a18, and `FALSE_STALE` in another run at a load average of 60.
 - A full `bench backfill` on 8 cores ended with too low a `reading_count`. Its generator did not resend `OVERLOADED` readings; it now does, and [a twentieth of that size is correct](bugs/low-count-after-backfill.md).
 
-No reproduction or fix was tried for the Kafka source's clock step below, or the open cases of [feed instances](feed-instances.md).
+No reproduction or fix was tried for the open cases of [feed instances](feed-instances.md).
 
 From the developers' reading:
 
