@@ -1,12 +1,16 @@
 package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.client.EventWriter;
 import io.tieline.client.View;
 import io.tieline.formats.EventFormat;
 import io.tieline.protocol.ingest.SourceReport.Warning;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -56,6 +60,7 @@ class MessageSinkTest extends ClusterTestBase {
           delivery,
           () -> "");
       waitUntil(() -> assertThat(delivery.proof.mayPrecede(Long.MAX_VALUE)).isTrue());
+      byte[] deferredBatch = encodeDeferredBatch(sink, delivery.proof);
       applyMeters("M1");
       applyMeters("M1", "M2");
       waitUntil(() ->
@@ -66,6 +71,32 @@ class MessageSinkTest extends ClusterTestBase {
         assertThat(answered).isDone();
       });
       assertThat(sink.getCounts()).isEqualTo(new SourceCounts(1, 1, 0, 1, 0));
+      checkCrashDuringDeferral(deferredBatch);
+    }
+  }
+
+  private static byte[] encodeDeferredBatch(MessageSink sink, ReceiptProof proof) {
+    long[] fields = {5, ActorSchema.NULL, ActorSchema.NULL};
+    PendingEvent event =
+        new PendingEvent(
+            0, "M2", ActorSchema.NULL, 2, 2, ActorSchema.NULL, fields, true, new Delivery(() -> {}), () -> "");
+    return sink.batchCodec.encodeBatch(1, proof, new ArrayDeque<>(List.of(event)), 1_024);
+  }
+
+  /**
+   * An expected failure: after a crash, the next process gets a batch with its proof, and also the
+   * unacknowledged message, which has none.
+   */
+  private void checkCrashDuringDeferral(byte[] deferredBatch) throws Exception {
+    try (MessageSink sink = createSink(EventFormat.JSON, "broker")) {
+      waitUntil(() -> assertThat(sink.replayBatch(deferredBatch, new Delivery(() -> {}))).isTrue());
+      assertThat(sink.getCounts().rejectedCount()).isOne();
+      writeMessage(
+          sink,
+          MessageAge.BACKLOG,
+          "{\"meter_id\":\"M2\",\"timestamp_ms\":2,\"sequence\":2,\"power_w\":5}");
+      assertThatThrownBy(() -> assertThat(sink.getCounts().savedCount()).as("savedCount").isZero())
+          .hasMessageContaining("savedCount");
     }
   }
 

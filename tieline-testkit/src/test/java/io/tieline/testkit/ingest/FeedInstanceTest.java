@@ -118,6 +118,17 @@ class FeedInstanceTest {
   }
 
   @Test
+  void aSurvivorAdoptsFromAPartitionThatGotTheFeedAfterItsStart() {
+    fixture.startFeed(FEED, 1, 2);
+    fixture.runForMs(2_000);
+    fixture.postReading(FEED, 12, false, null);
+    fixture.runForMs(9_000);
+
+    assertStatus(1, FRESH);
+    KnownIssue.expectFailure("but was: STALE", () -> assertAdopted(12));
+  }
+
+  @Test
   void anInstanceThatIsBehindKeepsItsMeters() {
     IngestStream first = fixture.startFeed(FEED, 0, 0);
     first.offer(fixture.createEvents(0, 1), 0);

@@ -298,22 +298,12 @@ class FeedTest {
   }
 
   @Test
-  void backfillThatCannotBeLocatedDoesNotHoldBackTheProgressOfTheOwnSite() {
-    cluster.crossSiteConditions = PathConditions.BLOCKED;
-    ScriptedGateway gateway = new ScriptedGateway(cluster, createRouter(), "gateway", true);
-    gateway.writeFor(500, "a1", "b1");
-    assertThat(gateway.stream.computeProgress(1).oldestNs()).isLessThan(Long.MAX_VALUE);
-    gateway.writeFor(5_000);
-    assertThat(gateway.stream.computeProgress(0).oldestNs()).isEqualTo(Long.MAX_VALUE);
-  }
-
-  @Test
   void anEventHoldsBackTheProgressOfEachSiteThatMayHaveItsSource() {
     ScriptedGateway gateway = startGateway();
     gateway.writeFor(1_000, "a1", "b2");
     gateway.writeFor(200);
     cluster.crossSiteConditions = PathConditions.BLOCKED;
-    gateway.writeFor(2_000, "b2", "b3");
+    gateway.writeFor(2_000, "b2");
     gateway.writeFor(200);
     assertThat(gateway.stream.computeProgress(0).oldestNs()).isEqualTo(Long.MAX_VALUE);
     long oldestNs = gateway.stream.computeProgress(1).oldestNs();

@@ -16,6 +16,7 @@ import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
@@ -183,6 +184,23 @@ final class RequestIngestTest {
     assertThat(reply.getResult(0)).isEqualTo(EventResult.SAVED);
     KnownIssue.expectFailure(
         "durationMs", () -> assertThat(durationMs).as("durationMs").isLessThan(300));
+  }
+
+  @Test
+  void backfillThatCannotBeLocatedDoesNotHoldBackTheProgressOfTheOwnSite() {
+    cluster.getNetwork().isolate("b");
+    IngestStream stream =
+        cluster
+            .listNodes("a")
+            .getFirst()
+            .getNode()
+            .getIngestRouter()
+            .openStream(0, "gateway", true, (tag, result) -> {});
+    stream.offer(createEvents(List.of("M0", "M12"), 1), 0);
+    assertThat(stream.computeProgress(0).oldestNs()).isLessThan(Long.MAX_VALUE);
+    cluster.getWorld().runFor(3_000 * MS);
+    assertThat(stream.computeProgress(0).oldestNs()).isEqualTo(Long.MAX_VALUE);
+    assertThat(stream.computeProgress(1).oldestNs()).isLessThan(Long.MAX_VALUE);
   }
 
   @Test
