@@ -60,7 +60,8 @@ the owner's clock, which starts again with each owner. The token now counts them
 ## Limits
 
 - An instance asks a partition only if that had sources of its name at its start, or after a topology change, or if it writes there. So it does not adopt
-  from a concurrent instance that wrote to another partition later. Those sources stay unreachable until the next restart.
+  from a concurrent instance that wrote to another partition later. Those sources stay unreachable until the next restart, or until they report.
+  `FeedInstanceTest.aSurvivorAdoptsFromAPartitionThatGotTheFeedAfterItsStart` is the expected failure. No fix was built: every feed would have to ask every partition periodically, for gateways that share a name against the manual's advice.
 - A duplicate does not join an instance. If the reply to a first request is lost, its change-only sources are held until their next event.
 - A Kafka source could keep its id, since its offsets continue the same log. That needs fencing between two processes, and was not tried.
 

@@ -15,4 +15,4 @@ The next process gets the originals without the batch's proof of their arrival t
 Neither closes the case. The same crash leaves messages of the last 2 s that no batch has, and those are [undecidable](../../docs/connectors.md#replaced-meters): a new device would send the same bytes.
 The outcome is that of any reading that waits at the broker. It is saved as backfill, so its value is held, and a higher `generation` replaces it.
 
-**Test.** `AmbiguousReadingTest.showsANewDeviceAfterAReadingOfItsPredecessor` has the outcome. No test has this trigger.
+**Test.** `AmbiguousReadingTest.showsANewDeviceAfterAReadingOfItsPredecessor` has the outcome. `MessageSinkTest.checkCrashDuringDeferral` is the expected failure: a new process omits the batch's copy of the reading, and saves the message's.

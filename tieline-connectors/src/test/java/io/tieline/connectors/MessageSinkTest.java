@@ -79,7 +79,16 @@ class MessageSinkTest extends ClusterTestBase {
     long[] fields = {5, ActorSchema.NULL, ActorSchema.NULL};
     PendingEvent event =
         new PendingEvent(
-            0, "M2", ActorSchema.NULL, 2, 2, ActorSchema.NULL, fields, true, new Delivery(() -> {}), () -> "");
+            0,
+            "M2",
+            ActorSchema.NULL,
+            2,
+            2,
+            ActorSchema.NULL,
+            fields,
+            true,
+            new Delivery(() -> {}),
+            () -> "");
     return sink.batchCodec.encodeBatch(1, proof, new ArrayDeque<>(List.of(event)), 1_024);
   }
 

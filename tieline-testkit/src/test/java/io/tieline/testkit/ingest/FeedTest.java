@@ -310,13 +310,7 @@ class FeedTest {
     assertThat(oldestNs).isLessThan(Long.MAX_VALUE);
 
     moveSourceToLocalPartition();
-    for (int step = 0; step < 1_000; step++) {
-      cluster.world.runFor(MS);
-      if (gateway.stream.computeProgress(0).oldestNs() == oldestNs) {
-        return;
-      }
-    }
-    throw new AssertionError("the events of b2 did not hold back its new site");
+    assertThat(gateway.stream.computeProgress(0).oldestNs()).isEqualTo(oldestNs);
   }
 
   @Test
