@@ -39,3 +39,6 @@ A transfer's size is [bounded](bugs/hivemq-withholds-messages.md), so that a bur
 
 **Left.** Deferred batches are never merged or rotated. Doing so would end the pause after a restart or 750 batches, and let one site's readings pass another's.
 It needs a proof of arrival time per event, since a batch has only one.
+
+**An attempt at the pause after a restart** gave the session for deferred readings the same reserve, an eighth of the limit. `mqtt_hivemq_withholds_messages.py --outage --restart` then passed, with 42 of 60 reads fresh.
+It was discarded. By arithmetic the reserve lasts about 40 s, and a third restart at a depth of 750 would exceed the broker's queue and lose acknowledged readings.

@@ -15,3 +15,6 @@ as before. A source that finds deferred batches, or cannot connect that session,
 
 **Tests.** `RefusedEventsTest`, `PartitionReplayTest`, `MqttDeferrerTest` and `MqttDeferralTest`. `connectors/known_86_unreachable_site_pauses_source.py` has 20 of 20 fresh reads,
 against none before, and exact counts, also with `--restart` and `--mqtt`.
+
+**Without a second session, no fix is possible** while the source has no disk. An unreachable site's reading must stay unacknowledged in the one session, whose window is finite, so that window fills even if the others were acknowledged out of order.
+Packing such readings into batches in that session would only postpone the pause, and was not built. `MqttStallTest.passesAStalledMessageWithoutASecondSession` is the expected failure.
