@@ -188,7 +188,7 @@ paths:
                     type: array
                     description: Each event as it was posted, with saved_unix_ms.
                     items: {$ref: "#/components/schemas/Event"}
-                  retained_from_unix_ms: {type: integer, format: int64, description: Events that were saved earlier may no longer be stored.}
+                  retained_from_unix_ms: {type: integer, format: int64, description: Events that were saved earlier may be missing from this page and the earlier ones.}
                   next_cursor: {type: [string, "null"]}
                   unreachable_sites: {type: array, items: {type: string}, description: "Empty, because an unreachable owner gives 503."}
         default: {$ref: "#/components/responses/Problem"}

@@ -3,7 +3,6 @@ package io.tieline.server.http;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
-import io.tieline.engine.history.ReadingColumns;
 import io.tieline.engine.query.ReadingPage;
 import io.tieline.engine.query.ReadingRequest;
 import io.tieline.engine.query.ReadingService;
@@ -11,14 +10,9 @@ import io.tieline.engine.query.StoredReading;
 import io.tieline.formats.ViewJson;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
-import io.tieline.runtime.wire.MalformedDataException;
-import io.tieline.runtime.wire.WireReader;
-import io.tieline.runtime.wire.WireWriter;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
-import java.util.Base64;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Serves pages of a source's stored events. */
@@ -30,7 +24,9 @@ record ReadingHandler(NodeBridge node, ReadingService service) {
     ClusterMap map = node.getMap();
     ActorAddress source = ViewHandler.parseAddress(request, map);
     EventSchema schema = getEventSchema(map.getSettings(), source);
-    ReadingRequest pageRequest = parseRequest(request, source);
+    Parameters.checkNames(request, "from_unix_ms", "to_unix_ms", "limit", "cursor");
+    ReadingCursor cursor = ReadingCursor.decodeCursor(Parameters.getText(request, "cursor"));
+    ReadingRequest pageRequest = parseRequest(request, source, cursor);
     return node.<Future<ReadingPage>>callNode(
             NODE_TIMEOUT_MS,
             reply ->
@@ -43,7 +39,7 @@ record ReadingHandler(NodeBridge node, ReadingService service) {
         .compose(outcome -> outcome)
         .compose(page ->
             Responses.sendObject(
-                request.response(), json -> writePage(json, source, schema, page)));
+                request.response(), json -> writePage(json, source, schema, page, cursor)));
   }
 
   private static EventSchema getEventSchema(ClusterSettings settings, ActorAddress source) {
@@ -61,49 +57,21 @@ record ReadingHandler(NodeBridge node, ReadingService service) {
     return schema;
   }
 
-  private static ReadingRequest parseRequest(RoutingContext request, ActorAddress source) {
-    Parameters.checkNames(request, "from_unix_ms", "to_unix_ms", "limit", "cursor");
+  private static ReadingRequest parseRequest(RoutingContext request, ActorAddress source, ReadingCursor cursor) {
     long fromUnixMs = Parameters.getInteger(request, "from_unix_ms", 0, 0);
     return new ReadingRequest(
         source,
         fromUnixMs,
         Parameters.getInteger(request, "to_unix_ms", fromUnixMs, Long.MAX_VALUE),
-        decodeCursor(Parameters.getText(request, "cursor")),
+        cursor.columns(),
         (int)
             Math.min(
                 ReadingRequest.MAX_LIMIT,
                 Parameters.getInteger(request, "limit", 1, DEFAULT_LIMIT)));
   }
 
-  private static @Nullable String encodeCursor(List<Long> columns) {
-    return columns.isEmpty()
-        ? null
-        : Base64.getUrlEncoder()
-            .withoutPadding()
-            .encodeToString(
-                new WireWriter().writeList(columns, WireWriter::writeSignedVarLong).toByteArray());
-  }
-
-  private static List<Long> decodeCursor(String cursor) {
-    if (cursor.isEmpty()) {
-      return List.of();
-    }
-    try {
-      WireReader input = new WireReader(Base64.getUrlDecoder().decode(cursor));
-      List<Long> columns = input.readList(WireReader::readSignedVarLong);
-      if (!input.hasRemaining()
-          && !columns.isEmpty()
-          && columns.size() <= ReadingColumns.FIRST_FIELD + ActorSchema.MAX_FIELD_COUNT) {
-        return columns;
-      }
-    } catch (IllegalArgumentException | MalformedDataException exception) {
-      // Reported below.
-    }
-    throw Cursors.createInvalidCursor(cursor);
-  }
-
   private static void writePage(
-      JsonGenerator json, ActorAddress source, EventSchema schema, ReadingPage page) {
+      JsonGenerator json, ActorAddress source, EventSchema schema, ReadingPage page, ReadingCursor cursor) {
     String measuredTimeName = schema.getMeasuredTimeName();
     json.writeArrayPropertyStart("readings");
     for (StoredReading reading : page.readings()) {
@@ -117,9 +85,10 @@ record ReadingHandler(NodeBridge node, ReadingService service) {
       }
       json.writeNumberProperty("saved_unix_ms", reading.savedUnixMs()).writeEndObject();
     }
+    ReadingCursor next = cursor.advanceCursor(page);
     json.writeEndArray()
-        .writeNumberProperty("retained_from_unix_ms", page.retainedFromUnixMs())
-        .writeStringProperty("next_cursor", encodeCursor(page.nextCursor()));
+        .writeNumberProperty("retained_from_unix_ms", next.retainedFromUnixMs())
+        .writeStringProperty("next_cursor", next.encodeCursor());
     // Every list has this member. One site has all readings, and its failure is a 503.
     ViewJson.writeStrings(json, "unreachable_sites", List.of());
   }

@@ -51,7 +51,8 @@ public final class ReadBackChecker {
       checker.requestPage(
           new ReadingRequest(
               new ActorAddress(GridTypes.METER, id), 0, Long.MAX_VALUE, List.of(), limit),
-          new ArrayList<>());
+          new ArrayList<>(),
+          0);
     }
     if (!cluster.getWorld().runUntil(() -> checker.pages.size() == meterIds.size(), TIMEOUT_NS)) {
       throw new Violation("UNREADABLE_HISTORY", checker.lastFailure);
@@ -61,8 +62,12 @@ public final class ReadBackChecker {
     }
   }
 
-  /** Each page comes through a random node of any site. */
-  private void requestPage(ReadingRequest request, List<StoredReading> readings) {
+  /**
+   * Each page comes through a random node of any site. The last page's {@code retainedFromUnixMs}
+   * is the only excuse for a missing reading, so a listing starts again if that value falls.
+   */
+  private void requestPage(
+      ReadingRequest request, List<StoredReading> readings, long formerRetainedFromUnixMs) {
     List<SimulatedNode> nodes =
         cluster.listNodes().stream().filter(SimulatedNode::isRunning).toList();
     nodes
@@ -73,18 +78,20 @@ public final class ReadBackChecker {
             request,
             page -> {
               readings.addAll(page.readings());
-              if (page.nextCursor().isEmpty()) {
+              if (page.retainedFromUnixMs() < formerRetainedFromUnixMs) {
+                requestPage(request.withCursor(List.of()), new ArrayList<>(), 0);
+              } else if (page.nextCursor().isEmpty()) {
                 pages.put(
                     request.source().id(),
                     new ReadingPage(
                         page.fieldNames(), readings, List.of(), page.retainedFromUnixMs()));
               } else {
-                requestPage(request.withCursor(page.nextCursor()), readings);
+                requestPage(request.withCursor(page.nextCursor()), readings, page.retainedFromUnixMs());
               }
             },
             failure -> {
               lastFailure = request.source() + ": " + failure.message();
-              cluster.getWorld().schedule(RETRY_DELAY_NS, () -> requestPage(request, readings));
+              cluster.getWorld().schedule(RETRY_DELAY_NS, () -> requestPage(request, readings, formerRetainedFromUnixMs));
             });
   }
 
