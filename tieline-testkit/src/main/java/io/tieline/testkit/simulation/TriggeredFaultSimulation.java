@@ -2,6 +2,7 @@ package io.tieline.testkit.simulation;
 
 import io.tieline.admin.recovery.RecoveryPlan;
 import io.tieline.admin.recovery.RecoveryPlanner;
+import io.tieline.engine.history.HistoryLease;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.recovery.SiteConfirmation;
@@ -231,6 +232,13 @@ final class TriggeredFaultSimulation implements SeedRun {
     AdminClient admin = cluster.createAdminClient(siteLoss.site);
     CheckpointClient client = new CheckpointClient(admin, siteLoss::getMap);
     int siteIndex = map.listSiteNames().indexOf(siteLoss.site);
+    // A merged segment is otherwise deleted, and a stopped replica cannot confirm its absence.
+    HistoryLease lease =
+        HistoryLease.createForDownload(
+            admin,
+            map,
+            map.getSites().get(siteIndex).partitions().stream().map(PartitionInfo::id).toList());
+    lease.renewLease();
     CheckpointClient.LocatedCopy located =
         cluster.waitForResult(
             admin.retryStep(
@@ -254,13 +262,12 @@ final class TriggeredFaultSimulation implements SeedRun {
                     .segments()
                     .stream())
             .toList();
-    return new Backup(
-        storage,
-        map,
-        Collections.nCopies(map.getSites().size(), copy),
+    List<Segment> written =
         cluster.waitForResult(
-            new HistoryDownloader(admin, map, storage).downloadSegments(segments)),
-        List.of());
+            new HistoryDownloader(admin, map, storage).downloadSegments(segments));
+    lease.close();
+    return new Backup(
+        storage, map, Collections.nCopies(map.getSites().size(), copy), written, List.of());
   }
 
   /** Cuts {@code nodes} from all other nodes. Clients still reach both sides. */

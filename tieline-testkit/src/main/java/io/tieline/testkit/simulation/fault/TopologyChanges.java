@@ -82,7 +82,15 @@ final class TopologyChanges {
                   return editor
                       .commitPlanOnce(plan)
                       .thenCompose(change -> editor.waitUntilFinished(plan, change));
-                }));
+                })
+                .thenAccept(TopologyChanges::requireFinished));
+  }
+
+  /** The command exits with 1 if a recovery has lost its change, and the operator repeats it. */
+  private static void requireFinished(boolean finished) {
+    if (!finished) {
+      throw new AdminException("a later change has replaced the change of the file");
+    }
   }
 
   /** Applies one file on both {@code sides} of a cut at once. */

@@ -42,6 +42,7 @@ public final class OutageWorkload {
   private static final long NEVER_MS = Long.MAX_VALUE;
   private static final int STEP_COUNT = 8;
   private static final long CROSS_SITE_DELAY_MS = 15;
+  private static final long FREEZE_POLL_INTERVAL_MS = 50;
 
   /** A move then outlasts the proof of its transit feed. */
   private static final long SLOW_CROSS_SITE_DELAY_MS = 110;
@@ -209,11 +210,21 @@ public final class OutageWorkload {
     CompletableFuture<?> change =
         new TopologyEditor(cluster.createAdminClient(node.getSite()), getMap(), node.getSite())
             .applyChange(_ -> true, current -> TopologyPlanner.planChange(current, graph));
+    measureFreezes(change);
     checkUntil(change::isDone);
     cluster.waitForResult(change);
     setCrossSiteDelayMs(CROSS_SITE_DELAY_MS);
     remotelyConfirmedSinceMs = getNowMs() + CONFIRMATION_MS;
     checkForMs(CONFIRMATION_MS);
+  }
+
+  private void measureFreezes(CompletableFuture<?> change) {
+    if (!change.isDone()) {
+      for (SuppliedMeter meter : meters) {
+        meter.frozenMs += listShownNumbers(meter).isEmpty() ? FREEZE_POLL_INTERVAL_MS : 0;
+      }
+      world.schedule(FREEZE_POLL_INTERVAL_MS * NS_PER_MS, () -> measureFreezes(change));
+    }
   }
 
   /** Restarts the counter or steps the clock, and then delivers readings from before and after. */
@@ -286,6 +297,14 @@ public final class OutageWorkload {
   }
 
   private void checkShownReading(SuppliedMeter meter) {
+    for (long number : listShownNumbers(meter)) {
+      meter.checkShownNumber(number);
+    }
+  }
+
+  /** Returns the number of the reading that each owner shows, unless the meter is frozen there. */
+  private List<Long> listShownNumbers(SuppliedMeter meter) {
+    List<Long> numbers = new ArrayList<>();
     for (PartitionInfo partition :
         getMap().getSites().stream().flatMap(site -> site.partitions().stream()).toList()) {
       SimulatedNode host = cluster.findOwner(partition.id());
@@ -297,8 +316,9 @@ public final class OutageWorkload {
               : owner.getGraph().findHandle(new ActorAddress(GridTypes.METER, meter.id));
       if (owner != null && handle >= 0 && !owner.getGraph().getSources().isFrozen(handle)) {
         Input row = owner.getGraph().readSource(handle);
-        meter.checkShownNumber(row.get(row.getSchema().fields().indexOf("energy_wh")));
+        numbers.add(row.get(row.getSchema().fields().indexOf("energy_wh")));
       }
     }
+    return numbers;
   }
 }

@@ -53,6 +53,9 @@ final class SuppliedMeter {
   long counter;
   long nextReportMs;
 
+  /** For how long moves have paused its silence timeout since its newest reading was saved. */
+  long frozenMs;
+
   private final SimulatedWorld world;
   private long measuredCount;
   private @Nullable Reading newestSent;
@@ -98,6 +101,7 @@ final class SuppliedMeter {
     if (newestSaved == null || reading.number > newestSaved.number) {
       newestSaved = reading;
       savedUnixMs = getNowMs();
+      frozenMs = 0;
       isSavedAsCurrent = !backfill;
       hasFeed |= !backfill;
     }
@@ -126,7 +130,7 @@ final class SuppliedMeter {
       Reading reading, boolean isListed, long startMs, long confirmedSinceMs, long stopMs) {
     boolean mustBeDark;
     boolean mayBeDark;
-    boolean isOverdue = startMs > savedUnixMs + timeoutMs + TOLERANCE_MS;
+    boolean isOverdue = startMs > savedUnixMs + timeoutMs + frozenMs + TOLERANCE_MS;
     if (reading.isLastGasp) {
       // A fast meter's backlog may still have later readings.
       boolean isCertain =
