@@ -45,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 final class OwnerCalls {
   static final long TIMEOUT_NS = 1_200_000_000L;
   private static final long FORMER_OWNER_TIMEOUT_NS = 400_000_000;
+
+  /** Covers a successor's election and its first commit. */
+  private static final long HANDOVER_DELAY_NS = 100_000_000;
+
   private static final int MAX_INLINE_KEY_COUNT = 128;
   private static final int MAX_CACHED_SCOPE_COUNT = 64;
 
@@ -205,7 +209,7 @@ final class OwnerCalls {
         };
     NodeInfo formerOwner = owners.get(id);
     if (formerOwner == null) {
-      partitions.sendRequest(method.name(), id, request, timeoutNs, onReply, callback::onFailure);
+      callReplicas(method, id, request, timeoutNs, onReply, callback::onFailure);
       return;
     }
     client.call(
@@ -217,9 +221,35 @@ final class OwnerCalls {
             onReply,
             failure -> {
               owners.remove(id);
-              partitions.sendRequest(
-                  method.name(), id, request, timeoutNs, onReply, callback::onFailure);
+              callReplicas(method, id, request, timeoutNs, onReply, callback::onFailure);
             }));
+  }
+
+  /** Every replica refuses during a planned handover, so a prompt failure is repeated once. */
+  private void callReplicas(
+      Method method,
+      int id,
+      WireWriter request,
+      long timeoutNs,
+      Consumer<WireReader> onReply,
+      Consumer<String> onFailure) {
+    long startNs = loop.getNowNs();
+    partitions.sendRequest(
+        method.name(),
+        id,
+        request,
+        timeoutNs,
+        onReply,
+        message -> {
+          long retryNs = loop.getNowNs() + HANDOVER_DELAY_NS;
+          long remainingNs = startNs + timeoutNs - retryNs;
+          if (remainingNs < timeoutNs / 2) {
+            onFailure.accept(message);
+          } else {
+            loop.createTimer(() -> partitions.sendRequest(method.name(), id, request, remainingNs, onReply, onFailure))
+                .scheduleBy(retryNs);
+          }
+        });
   }
 
   private static WireWriter encodeRequest(int id, Scope scope, boolean complete, WireWriter body) {

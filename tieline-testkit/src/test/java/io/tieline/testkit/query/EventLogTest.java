@@ -1,5 +1,6 @@
 package io.tieline.testkit.query;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -20,6 +21,8 @@ import io.tieline.store.Segment;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -70,6 +73,31 @@ class EventLogTest {
         .isBetween(30_000L, 35_000L);
     assertThat(computeReport(fixture).unknownSourceMs).isBetween(20 * 30_000L, 20 * 35_000L);
     assertThat(follower.gapCount).isZero();
+  }
+
+  @Test
+  void aPlannedHandoverMakesNoSiteUnreachable() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    int partitionId = fixture.getMap().getSites().getFirst().partitions().getFirst().id();
+    SimulatedNode owner = requireNonNull(fixture.cluster.findOwner(partitionId));
+    SimulatedNode successor =
+        fixture.cluster.listNodes(owner.getSite()).stream()
+            .filter(node -> !node.equals(owner))
+            .findFirst()
+            .orElseThrow();
+    List<CompletableFuture<EventPage>> pages = new ArrayList<>();
+
+    requireNonNull(owner.getNode().getPartitionHost().findReplica(partitionId))
+        .transferLeadership(successor.getName());
+    for (int count = 0; count < 40; count++) {
+      pages.add(fixture.getNode().getTimelineService().readEvents(METER_EVENTS));
+      fixture.runForMs(1);
+    }
+
+    assertThat(pages)
+        .allSatisfy(
+            page -> assertThat(fixture.cluster.waitForResult(page).unreachableSites()).isEmpty());
+    assertThat(fixture.cluster.findOwner(partitionId)).isSameAs(successor);
   }
 
   /** A region links no substation, and S2 is in none of its local views. */
