@@ -36,7 +36,6 @@ From the developers' reading:
 - On a machine with a load average near 100, one `bench steady` still had unacknowledged readings 120 s after its load had ended. Three runs on idle cores were correct.
 - On the same machine, one `verify cluster --tls` never became fresh: 37 of a substation's 120 meters were silent, although all their readings were counted. A repeat passed.
   By reading, that is the [documented probation](../docs/event-identity.md): 32% of the verifier's meters, or 39 of 120, have a clock that is over 6 s fast. If the first reading of such a meter is late, the next ones seem early, and it is held until its delay has varied by at most 2 s for 30 s.
-- In `overload` seed 921 of 511e2ddc, a read of the event log during a planned change of owner named that site in `unreachable_sites`. It was the only failure of 576 seeds from 500.
 - A `bench crash` before these changes logged one leaked Netty buffer of `SocketConnection.createOutbound`, in the client.
 - `CheckpointClient` and `RegisterExchange` still wait for the timeout of a cached owner that is dead.
 - A standby's simulated lag after a cut of 3.5 s reaches 14.8 s, against its limit of 15.

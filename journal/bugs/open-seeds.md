@@ -124,9 +124,28 @@ Waiting for a restarted instance before an adoption was rejected for the last on
 ## After the fixes to old clusters
 
 On 6aab210c, 100 seeds from 52000 ran all twelve workloads, and 3,100 more ran `retention`: 600 from 53000 and 2,500 from 54000. Five runs failed, all of `retention`.
-On 1b2cef7d, before these fixes, 4,500 seeds of it from 52000 had one failure of the first kind and none of the second, so **the hang is probably new**.
+On 1b2cef7d, before these fixes, 4,500 seeds of it from 52000 had one failure of the first kind and none of the second. That suggested a regression, which was a wrong guess: both causes of the hang are older.
 
 | Seeds | How it shows | Cause | State |
 |---|---|---|---|
-| 53372, 55598, 56432 | `READING_NOT_STORED` after the lost segments have been returned | The first page lacks those segments, and says so in `retained_from_unix_ms`. They are found before the last page, and `ReadBackChecker` keeps only that page's value. The workload's wait for them passes while a restart leaves the partition without an owner | Open in the workload |
-| 52050, 56334 | `NO_RESULT`: a reading has no result 90 s after the last fault | Not traced. 52050 has moves and short retentions, and logged events that wait for missing history. In 56334 the look-ups take 3 to 14 s to the end. 56334 and 54565 already fail that check on b1fb6c02, which precedes `SlowClocks` and the verdict for a reboot in a lost range | Open, no test |
+| 53372, 55598, 56432 | `READING_NOT_STORED` after the lost segments have been returned | The first page lacks those segments, and says so in `retained_from_unix_ms`. They are found before the last page, and `ReadBackChecker` keeps only that page's value. The workload's wait for them passes while a restart leaves the partition without an owner | A real client was misled too, so [the cursor carries the value](listing-forgets-skipped-loss.md). The checker starts a listing again when the value falls, and the workload waits for every owner. Each change alone makes the seeds pass on that commit |
+| 52050 | `NO_RESULT`: a reading has no result 90 s after the last fault | An import stopped when a change of the settings replaced the state | [Fixed](import-stops-after-setting-change.md) |
+| 56334 | The same | Resends kept every look-up slower than their timeout. 54565 fails that check on b1fb6c02, and was not traced there | [Fixed](resends-repeat-slow-lookups.md) |
+
+## Before 0.3.1
+
+On fd19e1b2, the seeds from 70000 and from 71000 ran all twelve workloads, 500 each. A correction of the simulator was applied to that commit, and its seeds then passed.
+
+| Workload and seeds | How it shows | Cause | State |
+|---|---|---|---|
+| `retention` 70160 | `UNREADABLE_HISTORY` after a move | As 52050 | [Fixed](import-stops-after-setting-change.md) |
+| `closed-loop` 70140 | `OWN_RESTORE` 1 s after the gateways' pause | A slow meter was still live with a value of 28 s, and the timer waited only for held meters | Fixed by 26c7eb04 |
+| `triggered-faults` 70488, 71334 | A reading waits for a missing segment; acknowledged readings are lost | A site's former host was destroyed up to 2 s after the site had moved back. `move-site` returns only once the segments have arrived, and the simulated operator skipped that step | Workload corrected |
+| `triggered-faults` 71106 | A topology change is lost in a takeover | Only the destroyed site had the commit. The client learned that, and `topology apply` exits with 1 then, but the simulated operator ignored the result | Workload corrected: it repeats the file |
+| `triggered-faults` 71121 | A copy cannot read a segment for 60 s | The simulated copy took no lease, unlike a backup. The segment was merged and deleted, and a stopped replica could not confirm its absence | Workload corrected |
+| `outages` 71051 | `MISSING_OUTAGE` 1.4 s after a slow meter's timeout | The meter moved twice, and its [timeout pauses](../../docs/events.md) while it is frozen | The oracle adds each meter's measured freezes |
+| `outages` 70205 | `MISSING_OUTAGE` of a meter that does not move | With 220 ms between the sites, an HTTP gateway's replies wait for its moving meters, so its feed is lost for 1.2 s in a local partition. The dark meter counts as unreachable meanwhile | Open, no test. The answer is flagged correctly, and the oracle stays strict |
+| `ground-truth` 71118 | `FALSE_STALE`, with a feed age of 1,088 ms | By the log, a resend in a current batch waited for its look-up, beside a shuffled backlog and the final listings, with up to 34 ms per step of a search | Open, no test: the [missed target](../../docs/history.md#look-ups) that old readings delay no current one |
+| `rolled-back-commands` 71218 | `FALSE_DEGRADED` in another site, with a feed age of 1,033 ms | An owner stalled for 300 ms at a time, and was being replaced 3.8 s after that began. The oracle exempts only a failover | Open, no test |
+
+Seed 921 of `overload` was reported for 511e2ddc, and passes on it and on 915ee6d6. Its symptom was [reproduced and fixed](site-unreachable-during-handover.md) from its description.
