@@ -140,7 +140,7 @@ On fd19e1b2, the seeds from 70000 and from 71000 ran all twelve workloads, 500 e
 |---|---|---|---|
 | `retention` 70160 | `UNREADABLE_HISTORY` after a move | As 52050 | [Fixed](import-stops-after-setting-change.md) |
 | `closed-loop` 70140 | `OWN_RESTORE` 1 s after the gateways' pause | A slow meter was still live with a value of 28 s, and the timer waited only for held meters | Fixed by 26c7eb04 |
-| `triggered-faults` 70488, 71334 | A reading waits for a missing segment; acknowledged readings are lost | A site's former host was destroyed up to 2 s after the site had moved back. `move-site` returns only once the segments have arrived, and the simulated operator skipped that step | Workload corrected |
+| `triggered-faults` 70488, 71334, 71432 | A reading waits for a missing segment; acknowledged readings are lost | A site's former host was destroyed within seconds after the site had moved back, with one of its nodes down. `move-site` returns only once the segments have arrived, and the simulated operator skipped that step | Workload corrected |
 | `triggered-faults` 71106 | A topology change is lost in a takeover | Only the destroyed site had the commit. The client learned that, and `topology apply` exits with 1 then, but the simulated operator ignored the result | Workload corrected: it repeats the file |
 | `triggered-faults` 71121 | A copy cannot read a segment for 60 s | The simulated copy took no lease, unlike a backup. The segment was merged and deleted, and a stopped replica could not confirm its absence | Workload corrected |
 | `outages` 71051 | `MISSING_OUTAGE` 1.4 s after a slow meter's timeout | The meter moved twice, and its [timeout pauses](../../docs/events.md) while it is frozen | The oracle adds each meter's measured freezes |

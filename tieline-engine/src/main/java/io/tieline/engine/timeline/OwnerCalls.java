@@ -246,7 +246,9 @@ final class OwnerCalls {
           if (remainingNs < timeoutNs / 2) {
             onFailure.accept(message);
           } else {
-            loop.createTimer(() -> partitions.sendRequest(method.name(), id, request, remainingNs, onReply, onFailure))
+            loop.createTimer(() ->
+                    partitions.sendRequest(
+                        method.name(), id, request, remainingNs, onReply, onFailure))
                 .scheduleBy(retryNs);
           }
         });

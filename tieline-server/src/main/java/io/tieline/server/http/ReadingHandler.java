@@ -57,7 +57,8 @@ record ReadingHandler(NodeBridge node, ReadingService service) {
     return schema;
   }
 
-  private static ReadingRequest parseRequest(RoutingContext request, ActorAddress source, ReadingCursor cursor) {
+  private static ReadingRequest parseRequest(
+      RoutingContext request, ActorAddress source, ReadingCursor cursor) {
     long fromUnixMs = Parameters.getInteger(request, "from_unix_ms", 0, 0);
     return new ReadingRequest(
         source,
@@ -71,7 +72,11 @@ record ReadingHandler(NodeBridge node, ReadingService service) {
   }
 
   private static void writePage(
-      JsonGenerator json, ActorAddress source, EventSchema schema, ReadingPage page, ReadingCursor cursor) {
+      JsonGenerator json,
+      ActorAddress source,
+      EventSchema schema,
+      ReadingPage page,
+      ReadingCursor cursor) {
     String measuredTimeName = schema.getMeasuredTimeName();
     json.writeArrayPropertyStart("readings");
     for (StoredReading reading : page.readings()) {

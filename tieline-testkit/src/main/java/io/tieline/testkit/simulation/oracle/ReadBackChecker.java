@@ -86,12 +86,17 @@ public final class ReadBackChecker {
                     new ReadingPage(
                         page.fieldNames(), readings, List.of(), page.retainedFromUnixMs()));
               } else {
-                requestPage(request.withCursor(page.nextCursor()), readings, page.retainedFromUnixMs());
+                requestPage(
+                    request.withCursor(page.nextCursor()), readings, page.retainedFromUnixMs());
               }
             },
             failure -> {
               lastFailure = request.source() + ": " + failure.message();
-              cluster.getWorld().schedule(RETRY_DELAY_NS, () -> requestPage(request, readings, formerRetainedFromUnixMs));
+              cluster
+                  .getWorld()
+                  .schedule(
+                      RETRY_DELAY_NS,
+                      () -> requestPage(request, readings, formerRetainedFromUnixMs));
             });
   }
 

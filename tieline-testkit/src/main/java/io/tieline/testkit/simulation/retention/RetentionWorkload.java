@@ -152,13 +152,16 @@ public final class RetentionWorkload {
       cluster.waitUntil(node + " is ready", RECOVERY_TIMEOUT_NS, node::isReady);
     }
     cluster.waitUntil(
-        "no segment is lost", RECOVERY_TIMEOUT_NS, () -> hasAllOwners() && !segments.hasLostSegment());
+        "no segment is lost",
+        RECOVERY_TIMEOUT_NS,
+        () -> hasAllOwners() && !segments.hasLostSegment());
   }
 
   /** {@link SegmentFaults#hasLostSegment} sees only the partitions that have an owner. */
   private boolean hasAllOwners() {
     return cluster.listSites().stream()
-        .flatMap(site -> Objects.requireNonNull(cluster.getNewestMap(site).findSite(site)).partitions().stream())
+        .flatMap(site ->
+            Objects.requireNonNull(cluster.getNewestMap(site).findSite(site)).partitions().stream())
         .allMatch(partition -> cluster.findOwner(partition.id()) != null);
   }
 
