@@ -54,6 +54,9 @@ One node on three shared cores, one run each, with `load --sequences mixed --che
 **Drains.** A drain at first took a node without the heap if the catalog allowed no other. It allows none in the round before the nodes' capacities arrive, so that could be any drain.
 The catalog now applies the heap's limit to a drain too, and `drain-node` and `remove-node` refuse beforehand if a partition would lose a replica for that reason.
 
+**Files of changes.** A model that tested the second fix moved 1,750 transformers at a time with `--changes` onto a node with 128 MiB. The changes passed, and the node ran out of heap, also after a restart.
+Such a plan reads only some of a partition's views, and the check counted those. Each partition's description now states its number of views. That includes its remote inputs, which `cluster init` omits, so a node near the limit may pass init and then gain nothing.
+
 **Cost.** A change that gives a node 1,000 sources or more takes one more round trip, or 2 s while such a node does not answer.
 A large heap with 800 to 1,150 B per meter ran, and now cannot gain meters. A takeover needs about three times the former heap.
 

@@ -83,15 +83,21 @@ final class PlanHeapCheck {
     return countsByNode;
   }
 
-  /** An edit in place lists only some views. Those that it removes still count. */
+  /**
+   * {@code base} and an edit in place may list only some views. Those that such an edit removes
+   * still count.
+   */
   private static long countViews(PartitionTopology base, @Nullable PartitionEdit edit) {
-    boolean replacesViews = edit != null && !edit.inPlace() && !edit.keepsLinks();
-    return Stream.concat(
-            replacesViews ? Stream.empty() : base.views().stream(),
-            edit == null ? Stream.empty() : edit.views().stream())
-        .map(ViewEntry::address)
-        .distinct()
-        .count();
+    if (edit == null) {
+      return base.viewCount();
+    }
+    Set<ActorAddress> added = new HashSet<>();
+    edit.views().forEach(view -> added.add(view.address()));
+    if (!edit.inPlace() && !edit.keepsLinks()) {
+      return added.size();
+    }
+    base.views().forEach(view -> added.remove(view.address()));
+    return (long) base.viewCount() + added.size();
   }
 
   /** Returns a lower bound on the net gain, since the departures include views. */

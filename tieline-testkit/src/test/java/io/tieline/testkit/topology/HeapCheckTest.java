@@ -9,9 +9,11 @@ import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.planning.TopologyPlan;
 import io.tieline.engine.topology.planning.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.MeterChanges;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.admin.AdminClient;
@@ -21,11 +23,17 @@ import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class HeapCheckTest {
   /** Fits 5,000 meters, and not 10,000. */
@@ -134,16 +142,46 @@ final class HeapCheckTest {
 
   @Test
   void viewsCountToo() {
-    List<Transformer> transformers =
-        IntStream.range(0, 2_000)
-            .mapToObj(
-                number -> new Transformer("T" + number, "S0", "R0", "a", 0, List.of("M" + number)))
-            .toList();
+    List<Transformer> transformers = createSingleMeterTransformers(2_000);
     initializeCluster(50);
 
     assertThatThrownBy(
             () -> applyGraph(GridGraph.build(new Topology(transformers), List.of("a"), Map.of())))
         .hasMessageContaining("which need a heap of at least 18 MiB");
+  }
+
+  @Test
+  void aFileOfChangesCountsTheViewsThatItDoesNotRead(@TempDir Path directory) throws IOException {
+    cluster.addNodes("b", 1);
+    List<String> meterIds = IntStream.range(0, 1_501).mapToObj(number -> "N" + number).toList();
+    List<Transformer> transformers = new ArrayList<>(createSingleMeterTransformers(780));
+    transformers.add(new Transformer("Tb", "Sb", "R0", "b", 0, meterIds));
+    cluster.initialize(
+        GridGraph.build(new Topology(transformers), cluster.listSites(), Map.of()),
+        Map.of(),
+        definition -> definition.withLimits(PlacementLimits.DEFAULT));
+    Path file =
+        Files.writeString(
+            directory.resolve("changes.csv"),
+            meterIds.stream()
+                .skip(1)
+                .map(id -> id + ",T0\n")
+                .collect(Collectors.joining("", "meter_id,transformer_id\n", "")));
+    TopologyEditor editor =
+        new TopologyEditor(cluster.createAdminClient("a"), cluster.getNewestMap("a"), "a");
+    TopologyPlan plan =
+        cluster.waitForResult(
+            editor.planChangesOnce(MeterChanges.read(file, cluster.listSites(), Map.of())));
+
+    assertThatThrownBy(() -> cluster.waitForResult(editor.applyPlan(plan)))
+        .hasMessageContaining("would hold 2280 sources and 78");
+  }
+
+  private static List<Transformer> createSingleMeterTransformers(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            number -> new Transformer("T" + number, "S0", "R0", "a", 0, List.of("M" + number)))
+        .toList();
   }
 
   private void initializeCluster(int meterCount) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
  *
  * @param rules the actor of each rule, by the rule's name
  * @param sourceCount includes the sources that {@code views} does not list
+ * @param viewCount includes the views and remote inputs that {@code views} does not list
  * @param valueCounts by type index, the length of an exported state, which is also the most that
  *     the partition can import
  */
@@ -22,6 +23,7 @@ public record PartitionTopology(
     List<SiteLink> siteLinks,
     Map<String, ActorAddress> rules,
     int sourceCount,
+    int viewCount,
     EditVersions versions,
     Verification verification,
     List<Integer> valueCounts) {
@@ -33,7 +35,7 @@ public record PartitionTopology(
 
   public PartitionTopology withViews(List<ViewEntry> newViews, List<SiteLink> newSiteLinks) {
     return new PartitionTopology(
-        newViews, newSiteLinks, rules, sourceCount, versions, verification, valueCounts);
+        newViews, newSiteLinks, rules, sourceCount, viewCount, versions, verification, valueCounts);
   }
 
   public WireWriter write(WireWriter output) {
@@ -44,7 +46,8 @@ public record PartitionTopology(
             rules.entrySet(),
             (writer, rule) ->
                 MapCodec.writeAddress(writer.writeString(rule.getKey()), rule.getValue()))
-        .writeVarLong(sourceCount);
+        .writeVarLong(sourceCount)
+        .writeVarLong(viewCount);
     return versions
         .write(output)
         .writeVarLong(verification.ordinal())
@@ -62,6 +65,7 @@ public record PartitionTopology(
         views,
         siteLinks,
         rules,
+        input.readVarInt(),
         input.readVarInt(),
         EditVersions.read(input),
         input.readEnum(Verification.values()),

@@ -139,6 +139,7 @@ public final class PartitionState {
         siteLinks,
         ruleActors,
         Objects.requireNonNull(graph).getSourceCount(),
+        graph.getViews().getOrder().length,
         change.getVersions().withHandleCount(graph.getSources().getCount()),
         change.getVerification(),
         ActorState.listValueCounts(graph));
