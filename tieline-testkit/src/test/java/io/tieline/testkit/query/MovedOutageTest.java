@@ -296,8 +296,12 @@ class MovedOutageTest {
         });
 
     assertThat(fixture.listOutageEvents("meter/M21")).isEmpty();
-    assertThat((Long) fixture.listOutageEvents("meter/M20").getLast().value().get("unknown_ms"))
-        .isGreaterThan(10_000);
+    // The end has its reading's time, or that of its arrival if that is over 6 s later.
+    RecordedEvent end = fixture.listOutageEvents("meter/M20").getLast();
+    long lossMs = fixture.grid.listEvents("transformer/T2", "feed_lost").getFirst().unixMs();
+    assertThat((Long) end.value().get("unknown_ms"))
+        .isEqualTo(end.unixMs() - lossMs)
+        .isGreaterThan(5_000);
     assertThat(fixture.grid.computeReport("transformer/T2").unknownSourceMs)
         .isBetween(4 * 10_000L, 4 * 13_000L);
   }

@@ -8,6 +8,7 @@ import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.events.OutageGrid;
 import java.util.HashMap;
 import java.util.Objects;
 import org.junit.jupiter.api.Tag;
@@ -43,8 +44,30 @@ final class ConflictMergeTest {
     checkMerge("1c4", "1b0", "c-1");
   }
 
-  /** The takeover starts with the map of {@code mapNodeName}. */
+  @Test
+  void aMergeEndsNoOutageOfAMovedMeter() {
+    topology.getGateway("a").stop();
+    fixture.world.runFor(7_000 * MS);
+    mergeChanges("1c0", "8a3", "b-1");
+
+    OutageGrid grid = new OutageGrid(cluster);
+    assertThat(grid.listEvents("transformer/T1", "outage_start", "outage_end"))
+        .map(event -> event.type() + " " + event.view())
+        .containsExactlyInAnyOrder(
+            "outage_start meter/M3",
+            "outage_start meter/M4",
+            "outage_start meter/M5",
+            "outage_start transformer/T1");
+    assertThat(grid.computeReport("transformer/T1").sustainedCount).isEqualTo(3);
+  }
+
   private void checkMerge(String lostChange, String laterChange, String mapNodeName) {
+    mergeChanges(lostChange, laterChange, mapNodeName);
+    assertThat(topology.checkMergedTopology()).hasSize(24);
+  }
+
+  /** The takeover starts with the map of {@code mapNodeName}. */
+  private void mergeChanges(String lostChange, String laterChange, String mapNodeName) {
     topology.checksUpdates = false;
     Backup backup = fixture.writeBackup(new HashMap<>());
     cluster.getNetwork().isolate("b");
@@ -64,8 +87,6 @@ final class ConflictMergeTest {
 
     cluster.getNetwork().heal();
     fixture.world.runFor(15_000 * MS);
-
-    assertThat(topology.checkMergedTopology()).hasSize(24);
   }
 
   private void applyChange(String change, String site) {

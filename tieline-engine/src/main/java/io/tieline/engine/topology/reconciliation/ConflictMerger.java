@@ -223,6 +223,23 @@ public final class ConflictMerger {
     // A reader may hold a higher version from an obsolete copy.
     builder.markActorGained();
     builder.setRecovery(
-        new EditRecovery(keptCopies, states, rules, List.of(), unarchivedActors, List.of()));
+        new EditRecovery(
+            keptCopies,
+            states,
+            rules,
+            List.of(),
+            unarchivedActors,
+            listExportedActors(partitionId)));
+  }
+
+  /** An obsolete copy lives on in the kept one, unless a lost edit has deleted it. */
+  private List<ActorAddress> listExportedActors(int partitionId) {
+    Set<ActorAddress> formerActors = new HashSet<>();
+    edits.stream()
+        .filter(edit -> edit.partitionId() == partitionId)
+        .forEach(edit -> formerActors.addAll(edit.listDeletedActors()));
+    return duplicates.obsoleteActorsByPartition.getOrDefault(partitionId, List.of()).stream()
+        .filter(actor -> !formerActors.contains(actor))
+        .toList();
   }
 }
