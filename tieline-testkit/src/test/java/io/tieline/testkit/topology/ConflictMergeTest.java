@@ -48,7 +48,7 @@ final class ConflictMergeTest {
   void aMergeEndsNoOutageOfAMovedMeter() {
     topology.getGateway("a").stop();
     fixture.world.runFor(7_000 * MS);
-    mergeChanges("1c0", "8a3", "b-1");
+    mergeChanges("1c0", "8a0", "b-1");
 
     OutageGrid grid = new OutageGrid(cluster);
     assertThat(grid.listEvents("transformer/T1", "outage_start", "outage_end"))
