@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures a session's lag, which MQTT does not report. The source publishes marks to a topic of
@@ -16,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A message is current if it follows a recent mark. Any other was part of a backlog.
  *
  * <p>The feed confirms a mark only if the broker cannot have dropped a message before it. After a
- * lost session or a {@link QueueDepthBound} at the broker's limit, it therefore starts a new
- * instance. After a backlog it stays behind for the silence timeout.
+ * lost session, a reconnection without {@link MqttContinuity} or a {@link QueueDepthBound} at the
+ * broker's limit, it therefore starts a new instance. After a backlog it stays behind for the
+ * silence timeout.
  */
 final class MqttMarks {
   record Mark(Buffer payload, boolean retained) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(MqttMarks.class);
   private static final String TOPIC_PREFIX = "tieline/marks/";
   private static final long MARK_INTERVAL_NS = 100_000_000L;
   private static final long LOST_MARK_INTERVAL_NS = 500_000_000L;
@@ -41,6 +45,7 @@ final class MqttMarks {
   private final String clientId;
   private final DisplacementDetector displacementDetector = new DisplacementDetector();
   private final QueueDepthBound queueDepth = new QueueDepthBound();
+  private final MqttContinuity continuity = new MqttContinuity();
   private final int queueLimit;
   private final long staleAfterNs;
   private final long silentAfterNs;
@@ -92,6 +97,9 @@ final class MqttMarks {
     connectedMark = nowMark;
     probePending = sessionPresent;
     queueDepth.startConnection();
+    if (connectionCount > 1) {
+      continuity.startInterruption(receivedMark);
+    }
     if (!sessionPresent) {
       onMessagesLost("has no session");
     }
@@ -168,6 +176,10 @@ final class MqttMarks {
     long senderId = payload.getLong();
     if (senderId == processId && !retained) {
       receiveOwnMark(payload.getLong());
+    } else if (senderId == processId) {
+      if (continuity.recordRetainedMark(payload.getLong())) {
+        onMessagesLost("has returned to an older state of the session");
+      }
     } else if (senderId > processId
         && (retained ? connectionCount > 1 : receivedOwnMark)
         && displacementDetector.recordMark(senderId, payload.getLong(), connectionCount)) {
@@ -186,6 +198,15 @@ final class MqttMarks {
       probePending = false;
       onMessagesLost("has lost the subscriptions or overflowed the queue of the session");
     }
+    continuity.recordReturn(mark);
+    if (continuity.isInterrupted()
+        && receivedMark >= connectedMark
+        && !continuity.finishInterruption(EventWriter.createFeedMark())) {
+      LOGGER.info(
+          "messages for '{}' may have expired or been lost before this connection, so the feed starts a new instance",
+          clientId);
+      sink.restartFeed();
+    }
     if (knownZeroCount != sink.getDelayedKnownZeroCount()) {
       // The broker may have dropped the readings after it, so the meter gets time to report.
       knownZeroCount = sink.getDelayedKnownZeroCount();
@@ -195,7 +216,8 @@ final class MqttMarks {
     if (queueDepth.recordReturn(mark)) {
       reportFullQueue();
     }
-    if (!inheritedEventsPossible || receivedMark >= startMark + silentAfterNs) {
+    if (!continuity.isInterrupted()
+        && (!inheritedEventsPossible || receivedMark >= startMark + silentAfterNs)) {
       sink.advanceFeed(receivedMark);
     }
   }
@@ -231,7 +253,7 @@ final class MqttMarks {
     publishedMark = mark;
     messageCountSinceMark = 0;
     queueDepth.recordPublication(mark, connection.getAcknowledgedCount());
-    return encodeMark(first && retainAvailable, mark);
+    return encodeMark(retainAvailable && continuity.recordPublication(mark, first), mark);
   }
 
   private Mark encodeMark(boolean retained, long mark) {

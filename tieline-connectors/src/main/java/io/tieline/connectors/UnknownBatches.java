@@ -8,6 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -72,6 +75,16 @@ final class UnknownBatches {
   private final AtomicInteger replayedBytes = new AtomicInteger();
   private final AtomicInteger copiedBytes = new AtomicInteger();
   private final Deque<WrittenBatch> writtenBatches = new ArrayDeque<>();
+
+  /** By id: the batches that have arrived and are not acknowledged, also on former connections. */
+  private final Map<Long, byte[]> payloadsByBatchId = new ConcurrentHashMap<>();
+
+  /** The batches of former connections that this one has not delivered yet. */
+  private final Set<Long> missingIds = new TreeSet<>();
+
+  /** When the broker last had a reason to delay the batches of {@link #missingIds}. */
+  private long brokerBusyNs;
+
   private MqttDeferralSession.@Nullable Connection connection;
   private @Nullable Transfer transfer;
   private long nextBatchId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
@@ -135,8 +148,10 @@ final class UnknownBatches {
       long nowNs)
       throws InterruptedException {
     if (connection != null && connection.batches().isClosed()) {
-      // The next connection gets the stored batches again.
+      // The next connection gets the stored batches again, unless the broker has lost them.
       connection = null;
+      missingIds.addAll(payloadsByBatchId.keySet());
+      brokerBusyNs = nowNs;
       storedBatches.clear();
       writtenBatches.clear();
       revisionsByBatchId.clear();
@@ -150,6 +165,15 @@ final class UnknownBatches {
     connection = connection == null ? current : connection;
     storeEvents(isWaitingForBroker, nowNs);
     previousCallNs = nowNs;
+    if (!missingIds.isEmpty()) {
+      if (connection == null
+          || connection.batches().getDepth() > 0
+          || isWaitingForBroker.getAsBoolean()) {
+        brokerBusyNs = nowNs;
+      } else if (nowNs - brokerBusyNs >= STORE_TIMEOUT_NS) {
+        restoreMissingBatches();
+      }
+    }
     if (connection != null) {
       receiveBatches(connection, nowNs);
       discardExcessBatches(connection);
@@ -273,14 +297,13 @@ final class UnknownBatches {
 
   private void receiveBatches(MqttDeferralSession.Connection open, long nowNs) {
     for (DeferredBatches.Batch batch; (batch = open.batches().pollBatch(id -> true)) != null; ) {
-      long revision = revisionsByBatchId.getOrDefault(batch.id(), NO_REVISION);
-      revisionsByBatchId.remove(batch.id());
-      storedRevision =
-          storedBatches.size() == remainingBatchCount || revision == storedRevision
-              ? revision
-              : NO_REVISION;
-      storedBatches.add(batch);
-      storedBytes += batch.payload().length;
+      missingIds.remove(batch.id());
+      Long revision = revisionsByBatchId.remove(batch.id());
+      if (revision != null) {
+        // This connection has published the batch, so it follows all that the broker has kept.
+        restoreMissingBatches();
+      }
+      addStoredBatch(batch, revision == null ? NO_REVISION : revision);
       // A transfer that makes progress does not time out.
       progressNs = transfer == null ? progressNs : nowNs;
     }
@@ -288,6 +311,34 @@ final class UnknownBatches {
     if (droppedCount > 0) {
       lossListener.accept("the broker has dropped " + droppedCount + " batches");
     }
+  }
+
+  private void addStoredBatch(DeferredBatches.Batch batch, long revision) {
+    storedRevision =
+        storedBatches.size() == remainingBatchCount || revision == storedRevision
+            ? revision
+            : NO_REVISION;
+    payloadsByBatchId.put(batch.id(), batch.payload());
+    storedBatches.add(
+        new DeferredBatches.Batch(
+            batch.id(),
+            batch.payload(),
+            () -> {
+              payloadsByBatchId.remove(batch.id());
+              batch.acknowledgement().run();
+            }));
+    storedBytes += batch.payload().length;
+  }
+
+  /** The next round writes these batches, and publishes the events that are still unknown. */
+  private void restoreMissingBatches() {
+    for (long batchId : missingIds) {
+      byte[] payload = payloadsByBatchId.get(batchId);
+      if (payload != null) {
+        addStoredBatch(new DeferredBatches.Batch(batchId, payload, () -> {}), NO_REVISION);
+      }
+    }
+    missingIds.clear();
   }
 
   private void continueRound(MqttDeferralSession.Connection open, long topologyRevision, long nowNs)

@@ -96,6 +96,36 @@ final class UnknownBatchesTest {
     assertThat(losses).isEmpty();
   }
 
+  /** The broker's next connection delivers {@code restoredPayloads}. */
+  private void restartBroker(List<byte[]> restoredPayloads) throws InterruptedException {
+    connection.batches().close();
+    connection = createConnection();
+    storedPayloads.clear();
+    storedPayloads.addAll(restoredPayloads);
+    restoredPayloads.forEach(this::deliverPayload);
+    runFor(5_000);
+  }
+
+  @Test
+  void storesTheBatchesAgainThatARestartedBrokerLacks() throws InterruptedException {
+    addEvent("A");
+    runFor(100);
+    List<byte[]> savedPayloads = List.copyOf(storedPayloads);
+    addEvent("B");
+    runFor(100);
+
+    restartBroker(savedPayloads);
+    restartBroker(List.of());
+    assertThat(storedPayloads).isNotEmpty();
+    addSource("A");
+    addSource("B");
+    restartBroker(List.of());
+
+    assertThat(savedIds).containsExactly("A", "B");
+    assertThat(storedPayloads).isEmpty();
+    assertThat(losses).isEmpty();
+  }
+
   @Test
   void aMessageWaitsForItsBatchOnlyUntilTheTimeout() throws InterruptedException {
     storesBatches = false;
