@@ -29,6 +29,8 @@ public final class PartitionHistory {
   /** Unsealed batches of up to this size delay no checkpoint. */
   private static final int MAX_COMPACT_BYTES = 128 << 10;
 
+  private static final int MAX_UNSEALED_BYTES = 64 << 20;
+
   /** Keeps the rest of the limit on unsealed batches for current readings. */
   private static final int BUSY_UNSEALED_BYTES = 16 << 20;
 
@@ -105,7 +107,16 @@ public final class PartitionHistory {
 
   /** Returns whether the node has enough look-ups or unsealed readings to refuse backfill. */
   public boolean isBusy() {
-    return service.lookupQueue.isBusy() || getState().getUnsealedBytes() >= BUSY_UNSEALED_BYTES;
+    return service.lookupQueue.isBusy() || hasUnsealedBytes(BUSY_UNSEALED_BYTES);
+  }
+
+  /** Returns whether sealing is so far behind that the owner must accept no more events. */
+  public boolean isFull() {
+    return hasUnsealedBytes(MAX_UNSEALED_BYTES);
+  }
+
+  private boolean hasUnsealedBytes(int limit) {
+    return getState().getUnsealedBytes() >= Sealer.scaleToHeap(service.loop, limit);
   }
 
   /** Returns whether this node or another voter must free space before it gets more readings. */

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * checkpoint needs no earlier log entry. A change touches nothing outside this object.
  */
 public final class ReadingHistory {
-  private static final long MAX_UNSEALED_BYTES = 64 << 20;
-
   final PendingImports imports = new PendingImports();
   final FreezeIds freezeIds = new FreezeIds();
   final SealLog seals = new SealLog();
@@ -342,11 +340,6 @@ public final class ReadingHistory {
 
   public long getUnsealedReadingCount() {
     return unsealedReadingCount;
-  }
-
-  /** Returns whether sealing is so far behind that the owner must accept no more events. */
-  public boolean isFull() {
-    return unsealedBytes >= MAX_UNSEALED_BYTES;
   }
 
   /**

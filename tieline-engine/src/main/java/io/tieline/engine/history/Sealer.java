@@ -19,6 +19,12 @@ final class Sealer {
   /** Bounds the memory of one seal, after sealing has been behind. */
   private static final int MAX_EVENT_COUNT = 1 << 19;
 
+  /** The least heap that gets the full limits. Two seals can run at once, at 100 B per event. */
+  private static final long FULL_LIMIT_HEAP_BYTES = 1L << 30;
+
+  /** Lower limits than those of this heap would only multiply the segments. */
+  private static final long LOWEST_LIMIT_HEAP_BYTES = 64L << 20;
+
   /** Spreads the seals of a node's partitions evenly over the interval. */
   private static final double PHASE_PER_GROUP_ID = 0.618_034;
 
@@ -64,13 +70,20 @@ final class Sealer {
     return loop.varyConstant(INTERVAL_MS, 150, 1_500);
   }
 
+  /** Lowers a limit on unsealed readings in proportion to a small heap. */
+  static long scaleToHeap(EventLoop loop, long limit) {
+    return Math.ceilDiv(
+        limit * Math.clamp(loop.getMaxHeapBytes(), LOWEST_LIMIT_HEAP_BYTES, FULL_LIMIT_HEAP_BYTES),
+        FULL_LIMIT_HEAP_BYTES);
+  }
+
   /** Call this after batches were applied. */
   void scheduleSeal() {
     long unsealedBytes = stateSupplier.get().getUnsealedBytes();
     if (sealing || unsealedBytes == 0 || publisher.isClosed()) {
       return;
     }
-    if (unsealedBytes >= maxBytes || !waiters.isEmpty()) {
+    if (unsealedBytes >= scaleToHeap(loop, maxBytes) || !waiters.isEmpty()) {
       timer.scheduleBy(loop.getNowNs());
     } else if (!scheduled) {
       long phaseNs = (long) (groupId * PHASE_PER_GROUP_ID % 1 * intervalNs);
@@ -98,7 +111,7 @@ final class Sealer {
       return;
     }
     int batchCount = 0;
-    for (int remaining = loop.varyConstant(MAX_EVENT_COUNT, 2_000, 8_000);
+    for (long remaining = scaleToHeap(loop, loop.varyConstant(MAX_EVENT_COUNT, 2_000, 8_000));
         remaining > 0 && batchCount < batches.size(); ) {
       remaining -= batches.get(batchCount++).getPositionCount();
     }
