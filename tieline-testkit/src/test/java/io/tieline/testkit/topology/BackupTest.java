@@ -187,19 +187,22 @@ final class BackupTest {
     assertThat(map.listSiteNames()).isEqualTo(GridDraft.SITES);
   }
 
+  private static long computeReceivingHeapBytes(Backup backup) {
+    return 3L
+        * backup.copies().stream()
+            .flatMap(copy -> copy.checkpoints().stream())
+            .mapToInt(CheckpointInfo::length)
+            .max()
+            .orElseThrow();
+  }
+
   @Test
   void nodesRestoreTheBackupOfNodesWithTheSameHeap() {
-    long heapBytes =
-        3L
-            * fixture.writeBackup(new HashMap<>()).copies().stream()
-                .flatMap(copy -> copy.checkpoints().stream())
-                .mapToInt(CheckpointInfo::length)
-                .max()
-                .orElseThrow();
-    fixture.world.setMaxHeapBytes(heapBytes);
+    fixture.world.setMaxHeapBytes(computeReceivingHeapBytes(fixture.writeBackup(new HashMap<>())));
     Backup backup = fixture.writeBackup(new HashMap<>());
     SimulatedCluster restored = createEmptyCluster();
-    restored.getWorld().setMaxHeapBytes(heapBytes);
+    // The traffic changes the checkpoints by a few bytes between the two backups.
+    restored.getWorld().setMaxHeapBytes(computeReceivingHeapBytes(backup));
     ClusterRestorer restorer =
         new ClusterRestorer(
             restored.createAdminClient("a"),
