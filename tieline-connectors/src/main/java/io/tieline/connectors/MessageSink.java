@@ -58,6 +58,7 @@ public final class MessageSink implements AutoCloseable {
 
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
+  private static final Duration ZERO_RESULT_TIMEOUT = Duration.ofMillis(500);
   private static final long PROOF_INTERVAL_MS = 100;
   private static final long REPORT_DELAY_MS = 500;
 
@@ -92,6 +93,7 @@ public final class MessageSink implements AutoCloseable {
               Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REFUSED_EVENT,
               1,
               Integer.MAX_VALUE));
+  private final UnansweredZeros unansweredZeros = new UnansweredZeros(ZERO_RESULT_TIMEOUT.toNanos());
   private final AtomicLong pendingBacklogCount = new AtomicLong();
 
   /** When an event of a backlog was last written or answered. */
@@ -415,6 +417,11 @@ public final class MessageSink implements AutoCloseable {
             age == MessageAge.CURRENT || (delayedZero && age == MessageAge.BACKLOG),
             delayedZero && zeros != null ? zeros.createDelivery(delivery) : delivery,
             origin);
+    if (age == MessageAge.BACKLOG && delayedZero) {
+      unansweredZeros.addZero(id, event.number());
+    } else if (age == MessageAge.BACKLOG) {
+      unansweredZeros.waitForResult(id);
+    }
     if (zeros != null) {
       if (delayedZero) {
         zeros.addZero(event);
@@ -621,6 +628,7 @@ public final class MessageSink implements AutoCloseable {
 
   private void handleResult(long tag, EventResult result, int partitionId) {
     PendingEvent event = pendingEvents.removeEvent(tag);
+    unansweredZeros.recordResult(event.id(), event.number());
     if (event.isFromBacklog()) {
       backlogProgressNs = System.nanoTime();
       pendingBacklogCount.decrementAndGet();

@@ -369,7 +369,7 @@ final class SourceUpdater {
         sourceType.applyEvent(
             new StagedEvent(values, index, eventFieldCount), source.moveTo((int) values[index]));
         evaluator.addSource((int) values[index]);
-        captureEvent(index, true, false);
+        captureEvent(index, true, false, false);
       }
       return end;
     }
@@ -390,13 +390,13 @@ final class SourceUpdater {
     if (stopIndex == end) {
       return end;
     }
-    captureEvent(stopIndex, true, false);
+    captureEvent(stopIndex, true, false, false);
     return stopIndex + 1;
   }
 
-  private void captureEvent(int index, boolean shown, boolean refutesSilence) {
+  private void captureEvent(int index, boolean shown, boolean refutesSilence, boolean followsKnownZero) {
     if (hasFormat5Rules()) {
-      capture.captureEvent(buffers.stage.values, index, shown, backfill, refutesSilence);
+      capture.captureEvent(buffers.stage.values, index, shown, backfill, refutesSilence, followsKnownZero);
     }
   }
 
@@ -487,7 +487,7 @@ final class SourceUpdater {
         effect == Effect.HELD
             && !wasReporting
             && !wasKnownZero
-            && followsWithoutPause(handle, event));
+            && followsWithoutPause(handle, event), wasKnownZero);
   }
 
   private boolean followsWithoutPause(int handle, StagedEvent event) {

@@ -1,6 +1,7 @@
 package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
 import io.tieline.api.Condition;
 import io.tieline.api.Input;
 import io.tieline.engine.recording.CaptureQueue;
@@ -95,14 +96,18 @@ final class TransitionCapture {
    * Backfill starts nothing: it is history.
    *
    * @param refutesSilence whether the event is delayed, and shows that its source had not paused
+   * @param followsKnownZero whether the event is delayed, and has replaced a known zero
    */
   void captureEvent(
-      long[] values, int index, boolean shown, boolean backfill, boolean refutesSilence) {
+      long[] values, int index, boolean shown, boolean backfill, boolean refutesSilence, boolean followsKnownZero) {
     int handle = (int) values[EventStage.HANDLES + index];
+    // Such backfill dates the end, and the silence after it starts nothing while the feed is lost.
+    boolean datesEnd = backfill && followsKnownZero && sources.isUnreachable(handle)
+        && values[EventStage.MEASURED_TIMES + index] != ActorSchema.NULL;
     for (SourceCondition condition : listConditions(handle)) {
       boolean contained = graph.getRecording().isCapturedInCondition(condition.name(), handle);
       if (contained
-          ? endsCondition(condition, handle, shown)
+          ? endsCondition(condition, handle, shown) || (datesEnd && !passesTest(condition, observations.readAsLive(handle), true))
           : shown && !backfill && startsCondition(condition, handle)) {
         long unixMs =
             shown
