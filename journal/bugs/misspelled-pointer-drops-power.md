@@ -11,7 +11,10 @@ would refuse all energy-only meters of a mixed topic, whose sender cannot add a 
 **Optional fields** follow the same rule only if the object has an unread key that resembles the mapped one (`Misspellings`). With any unread key, each restart of a source would reject the readings
 of meters without a voltage until one with a voltage arrives, and a broker does not send them again. For the same reason, keys that differ in a phase, a digit or a unit are not similar.
 
-**Cost.** A complete file without a final line break needs one. A mixed topic needs `optional: true`.
+**Sources** at first followed both rules. The connectors tester pointed out that this loses valid energy-only readings after each restart, which 0.3.0 saved: a source acknowledges what it rejects, and cannot be run again like `ingest`.
+A source therefore saves the reading and logs the cause (`MappedValuesTest.acceptsABrokersMessageWithAWarningWhileAKeyHasNeverOccurred`). With a misspelled pointer it saves readings without that field until the mapping is corrected.
+
+**Cost.** A complete file without a final line break needs one. A mixed file needs `optional: true`.
 
 **Test.** `MappedValuesTest.rejectsRecordsWhileTheKeyOfARequiredFieldHasNeverOccurred`, `IngestFilesTest.withholdsALastValueThatMayBeTruncated`.
 `MappedValuesTest.rejectsARecordWithAKeySimilarToThatOfAnOptionalField` and `IngestFilesTest.aMisspelledPointerOfAnOptionalFieldSavesNoReading` cover optional fields.

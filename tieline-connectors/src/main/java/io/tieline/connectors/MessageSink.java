@@ -93,7 +93,8 @@ public final class MessageSink implements AutoCloseable {
               Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REFUSED_EVENT,
               1,
               Integer.MAX_VALUE));
-  private final UnansweredZeros unansweredZeros = new UnansweredZeros(ZERO_RESULT_TIMEOUT.toNanos());
+  private final UnansweredZeros unansweredZeros =
+      new UnansweredZeros(ZERO_RESULT_TIMEOUT.toNanos());
   private final AtomicLong pendingBacklogCount = new AtomicLong();
 
   /** When an event of a backlog was last written or answered. */
@@ -387,6 +388,10 @@ public final class MessageSink implements AutoCloseable {
         } else if (idFilter.test(id)) {
           addValidEvent(reader, id, age, delivery, origin);
         }
+      }
+      String warning = reader.getWarning();
+      if (warning != null) {
+        statistics.reportMappingWarning(origin, warning);
       }
       if (!reader.getIgnoredNames().isEmpty()) {
         reader.getIgnoredNames().forEach(statistics::reportIgnoredName);

@@ -44,6 +44,7 @@ final class SourceStatistics {
   private final EventSchema schema;
   private final SourceReporter reporter;
   private final LogLimiter rejectionLog = new LogLimiter(UNLIMITED_LINE_COUNT, LOG_INTERVAL_NS);
+  private final LogLimiter mappingLog = new LogLimiter(1, LOG_INTERVAL_NS);
   private final Map<Warning, LogLimiter> warningLogs = new ConcurrentHashMap<>();
   private final BacklogGaps backlogGaps = new BacklogGaps();
   private final Set<String> ignoredNames = new HashSet<>();
@@ -110,6 +111,10 @@ final class SourceStatistics {
     if (ignoredNames.size() < EventReader.MAX_IGNORED_NAME_COUNT && ignoredNames.add(name)) {
       LOGGER.warn("ignoring the column {}", CsvException.quoteText(name));
     }
+  }
+
+  void reportMappingWarning(Supplier<String> origin, String warning) {
+    mappingLog.logWarning(() -> origin.get() + ": saving an event without a field: " + warning);
   }
 
   void recordRejection(EventResult result, Supplier<String> origin, String cause) {

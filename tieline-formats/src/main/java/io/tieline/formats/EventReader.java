@@ -44,6 +44,8 @@ public abstract class EventReader {
   /** Whether the input is a broker's message. */
   boolean isMessage;
 
+  @Nullable String warning;
+
   private final EventValidator validator;
   private final long[] values;
   private final long[] fields;
@@ -184,6 +186,11 @@ public abstract class EventReader {
   /** Returns the unknown columns or keys of the input so far. */
   public final Set<String> getIgnoredNames() {
     return ignoredNames;
+  }
+
+  /** Returns why a valid event of a broker's message may lack a field, or null. */
+  public final @Nullable String getWarning() {
+    return warning;
   }
 
   /** Returns why the event is invalid, or null. */

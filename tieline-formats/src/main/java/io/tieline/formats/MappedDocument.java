@@ -97,7 +97,8 @@ final class MappedDocument extends MappedRecord {
   /**
    * Rejects an event that lacks a field whose pointer may be misspelled, because it would count
    * twice once the mapping is corrected. For an optional field that needs a similar key. A special
-   * value shows that the omission is intended.
+   * value shows that the omission is intended. A broker's message only gets a warning, because it
+   * cannot be read again.
    */
   private void checkRequiredKeys() {
     List<EventField> fields = reader.schema.fields();
@@ -123,11 +124,16 @@ final class MappedDocument extends MappedRecord {
       }
     }
     if (missingName != null) {
-      reader.rejectEvent(
+      String cause =
           "no record so far has a key of "
               + missingName
               + hint
-              + "; correct its entry in the mapping, or add 'optional: true' if records may lack it");
+              + "; correct its entry in the mapping, or add 'optional: true' if records may lack it";
+      if (reader.isMessage) {
+        reader.warning = cause;
+      } else {
+        reader.rejectEvent(cause);
+      }
     }
   }
 

@@ -38,6 +38,7 @@ public final class MessageParser {
             : jsonReader.startMessage(message, length);
     reader.messageKey = key;
     reader.isMessage = true;
+    reader.warning = null;
     return reader;
   }
 }

@@ -245,6 +245,27 @@ class MappedValuesTest {
         .containsExactly(event, event);
   }
 
+  @ParameterizedTest
+  @CsvSource({"power_w, rssi", "voltage_mv, Volts"})
+  void acceptsABrokersMessageWithAWarningWhileAKeyHasNeverOccurred(String field, String key)
+      throws IOException {
+    String mapping = "fields: {%s: {pointer: /volts}}".formatted(field);
+    Path mappingFile = Files.writeString(directory.resolve("mapping.yaml"), mapping);
+    MessageParser parser =
+        new MessageParser(
+            EventFormat.JSON,
+            EventMapping.loadLayout(SCHEMA, mappingFile, EventMapping.Input.MQTT));
+    String record = "{\"id\":\"a\",\"timestamp_ms\":1,\"energy_wh\":2,\"%s\":230}";
+
+    EventReader reader = parser.openMessage(record.formatted(key).getBytes(UTF_8), new byte[0]);
+    assertThat(EventReaderTest.listEvents(reader)).containsExactly("a[-, -, 1, -, 2]");
+    assertThat(reader.getWarning()).contains("no record so far has a key of " + field);
+
+    reader = parser.openMessage(record.formatted("volts").getBytes(UTF_8), new byte[0]);
+    assertThat(EventReaderTest.listEvents(reader)).hasSize(1);
+    assertThat(reader.getWarning()).isNull();
+  }
+
   @Test
   void acceptsARecordThatOmitsARequiredFieldOnPurpose() throws IOException {
     String withoutPower = "a[-, -, 1, -, 2]";

@@ -21,7 +21,8 @@ class BacklogOutageTest {
     EventBuffer events = new EventBuffer(3);
     long[] fields = {0, voltageMv, ActorSchema.NULL};
     events.addEvent("M0", 0, ActorSchema.NULL, measuredMs, measuredMs, fields, 0);
-    IngestRequest request = new IngestRequest(0, events, "gateway-0", backfill, null, 1_000_000_000);
+    IngestRequest request =
+        new IngestRequest(0, events, "gateway-0", backfill, null, 1_000_000_000);
     CompletableFuture<IngestReply> reply = new CompletableFuture<>();
     fixture.getNode().getIngestRouter().submit(request, reply::complete);
     assertThat(fixture.cluster.waitForResult(reply).getResult(0).isAcknowledged()).isTrue();
@@ -40,7 +41,9 @@ class BacklogOutageTest {
     fixture.stoppedGateways.clear();
     fixture.runForMs(10_000);
 
-    assertThat(follower.events).extracting(RecordedEvent::type).containsExactly("outage_start", "outage_end");
+    assertThat(follower.events)
+        .extracting(RecordedEvent::type)
+        .containsExactly("outage_start", "outage_end");
     assertThat(follower.events.getLast().value()).containsEntry("duration_ms", 3_000L);
   }
 }

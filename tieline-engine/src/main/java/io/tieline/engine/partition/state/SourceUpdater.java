@@ -394,9 +394,11 @@ final class SourceUpdater {
     return stopIndex + 1;
   }
 
-  private void captureEvent(int index, boolean shown, boolean refutesSilence, boolean followsKnownZero) {
+  private void captureEvent(
+      int index, boolean shown, boolean refutesSilence, boolean followsKnownZero) {
     if (hasFormat5Rules()) {
-      capture.captureEvent(buffers.stage.values, index, shown, backfill, refutesSilence, followsKnownZero);
+      capture.captureEvent(
+          buffers.stage.values, index, shown, backfill, refutesSilence, followsKnownZero);
     }
   }
 
@@ -487,7 +489,8 @@ final class SourceUpdater {
         effect == Effect.HELD
             && !wasReporting
             && !wasKnownZero
-            && followsWithoutPause(handle, event), wasKnownZero);
+            && followsWithoutPause(handle, event),
+        wasKnownZero);
   }
 
   private boolean followsWithoutPause(int handle, StagedEvent event) {

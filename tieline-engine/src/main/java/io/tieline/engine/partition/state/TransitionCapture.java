@@ -99,15 +99,24 @@ final class TransitionCapture {
    * @param followsKnownZero whether the event is delayed, and has replaced a known zero
    */
   void captureEvent(
-      long[] values, int index, boolean shown, boolean backfill, boolean refutesSilence, boolean followsKnownZero) {
+      long[] values,
+      int index,
+      boolean shown,
+      boolean backfill,
+      boolean refutesSilence,
+      boolean followsKnownZero) {
     int handle = (int) values[EventStage.HANDLES + index];
     // Such backfill dates the end, and the silence after it starts nothing while the feed is lost.
-    boolean datesEnd = backfill && followsKnownZero && sources.isUnreachable(handle)
-        && values[EventStage.MEASURED_TIMES + index] != ActorSchema.NULL;
+    boolean datesEnd =
+        backfill
+            && followsKnownZero
+            && sources.isUnreachable(handle)
+            && values[EventStage.MEASURED_TIMES + index] != ActorSchema.NULL;
     for (SourceCondition condition : listConditions(handle)) {
       boolean contained = graph.getRecording().isCapturedInCondition(condition.name(), handle);
       if (contained
-          ? endsCondition(condition, handle, shown) || (datesEnd && !passesTest(condition, observations.readAsLive(handle), true))
+          ? endsCondition(condition, handle, shown)
+              || (datesEnd && !passesTest(condition, observations.readAsLive(handle), true))
           : shown && !backfill && startsCondition(condition, handle)) {
         long unixMs =
             shown
