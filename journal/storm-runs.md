@@ -99,3 +99,7 @@ The host starved a third run of each: 0.3.0 did not end within 170 s, and this v
 | Run 11, b66b0050 | 116; 306 | 24; 59 | 24.1 |
 
 **The p99 has not improved** on the 234 to 334 ms of 0.3.0, although the typical lag has. In run 3 the median server was idle for 1.3 cores, but the hosts withheld over 0.67 cores from a tenth of them. A region's lag is that of the slowest of its partitions' owners and relays.
+
+## Before the release
+
+The question: the fixes since b66b0050 add a quota check at every node to each small move, repeat scans during a change, and confirm returning meters' feeds sooner. On 120 servers, is the storm still exact, and what do they cost or gain?
