@@ -631,3 +631,23 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [unkeyed-records-stay-fresh](bugs/unkeyed-records-stay-fresh.md): A slow meter stayed fresh behind a dead Kafka source
 - [unknown-meter-leads](bugs/unknown-meter-leads.md): Two ways to lose the readings of unknown meters
 - [unread-websocket-stays-open](bugs/unread-websocket-stays-open.md): A WebSocket that never read kept its TCP connection
+- [abandoned-long-poll-keeps-slot](bugs/abandoned-long-poll-keeps-slot.md): An abandoned long poll kept its slot for 30 s
+- [clock-step-during-kafka-start](bugs/clock-step-during-kafka-start.md): A step back of the wall clock could delay a Kafka source's start
+- [command-line-follower](bugs/command-line-follower.md): `events --follow` omitted outages, and stayed on an isolated node
+- [failed-backup-leaves-files](bugs/failed-backup-leaves-files.md): A backup that failed on a full disk could not be repeated in its directory
+- [import-stops-after-setting-change](bugs/import-stops-after-setting-change.md): An import stops after a change of the settings
+- [listing-forgets-skipped-loss](bugs/listing-forgets-skipped-loss.md): A listing's last page reports no loss, although an earlier one has skipped readings
+- [merge-ends-outages-of-moved-meters](bugs/merge-ends-outages-of-moved-meters.md): A merge of topology changes ended the outages of moved meters
+- [mqtt-broker-crash-loses-unknown-meters](bugs/mqtt-broker-crash-loses-unknown-meters.md): A broker's crash silently lost the readings of unknown meters
+- [mqtt-value-fresh-after-dropped-message](bugs/mqtt-value-fresh-after-dropped-message.md): A slow meter's old value was fresh after the broker dropped its next message
+- [outage-in-source-backlog](bugs/outage-in-source-backlog.md): An outage in a restarted source's backlog was missing, or nine times too long
+- [python-long-poll-times-out](bugs/python-long-poll-times-out.md): Python's `read_events` failed with a `wait_ms` above 10 s
+- [reads-before-relink](bugs/reads-before-relink.md): Reads after a heal used the former links without a flag
+- [replaced-transformer-restarts-outage-time](bugs/replaced-transformer-restarts-outage-time.md): A replaced transformer's outage can have a later `since_unix_ms` (open)
+- [resends-repeat-slow-lookups](bugs/resends-repeat-slow-lookups.md): Resends keep every look-up slower than their timeout
+- [scan-during-swap](bugs/scan-during-swap.md): A scan counted some meters twice while others took their place
+- [seals-exhaust-small-heap](bugs/seals-exhaust-small-heap.md): Overload exhausted a small heap
+- [second-last-gasp-splits-outage](bugs/second-last-gasp-splits-outage.md): A second last gasp split an outage
+- [site-unreachable-during-handover](bugs/site-unreachable-during-handover.md): A read of the event log lacks a site during a planned handover
+- [timed-restore-ignores-overdue-meter](bugs/timed-restore-ignores-overdue-meter.md): A timed restore did not wait for an overdue slow meter
+- [unknown-time-stays-with-transformer](bugs/unknown-time-stays-with-transformer.md): A moved meter's unknown time stays with its former transformer (open)

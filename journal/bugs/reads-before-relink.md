@@ -10,6 +10,9 @@ After the heal, a follower of the new substation in site a got neither their eve
 **Fix.** `QueryService.queryView` flags a walk that visits a site which another site's change has skipped, or that meets an edit which the node's map lacks.
 Followers and reports take their scope from that walk, so they wait for the relink or report a gap.
 
+**Cost.** The flag covers every view of the skipped site, and only the site that made the change ends it. If that one is down at the heal, the flag stays and reports take 3 s, as a tester of the fix showed.
+The flag is right, because the node cannot know which views that change concerned.
+
 **Limit.** A node that has not yet heard of the other side's change cannot flag a view that had no input there. That is also so during the network partition.
 
 **Test.** `ReadDuringChangeTest.readsAfterAHealAreFlaggedUntilTheViewsAreRelinked`.

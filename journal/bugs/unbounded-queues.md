@@ -23,3 +23,6 @@ Nothing orders the copies of two sites. If the destination's site was then destr
 
 Clients, standbys and imports name a source by its handle alone. If another id took that handle, a client with an old look-up would write to the wrong meter, and its resend to the right one would count the reading twice.
 Freeing one therefore needs a generation beside each handle in the ingest protocol, which was not built. `TombstoneTest.replacedMetersDoNotGrowTheirPartition` remains an expected failure.
+
+**The limit on tombstones comes too late for whole replacements.** A tester replaced all meters of a site by new ids, at 40% of the admitted count. The fourth change exhausted a heap of 128 MiB, and the fifth one of 400 MiB, after the commit and again at the restart.
+fd19e1b2 fails at the same change with 128 MiB. The check counts neither the live meters nor the edit's own tombstones. A lower limit was not built: it could refuse every change on a node whose partitions have been split, and that was not measured.

@@ -32,3 +32,6 @@ A refused event leaves the client, so it stops its site's offset until the commi
 Only waiting always would cover that, at the cost above for every keyed topic. `KafkaLagMonitorTest.waitsForTheFirstRecordWithAnotherKey` is the expected failure.
 
 **Tests.** `KafkaLagMonitorTest`, `SiteOffsetsTest`, and the cases of `FeedTest` on progress and site watermarks. On real processes, `connectors/kafka_unkeyed_records_stay_fresh.py` and `connectors/kafka_unkeyed_records_during_outage.py`.
+
+**Cost of detecting a second key.** A tester of that fix showed that two rejected records of one unknown id, under two keys, make a keyed source wait for the others until its restart.
+The source sees a key before it knows whether the topology has the id. The detection stays, because a view that is wrongly stale is the lesser fault.
