@@ -10,6 +10,7 @@ would refuse all energy-only meters of a mixed topic, whose sender cannot add a 
 
 **Optional fields** follow the same rule only if the object has an unread key that resembles the mapped one (`Misspellings`). With any unread key, each restart of a source would reject the readings
 of meters without a voltage until one with a voltage arrives, and a broker does not send them again. For the same reason, keys that differ in a phase, a digit or a unit are not similar.
+A tester then found that `A+` resembled `A-`, and `V` resembled `v`, so that a correct mapping lost 20 of 20 readings. Signs and the case of a one-letter key now count.
 
 **Sources** at first followed both rules. The connectors tester pointed out that this loses valid energy-only readings after each restart, which 0.3.0 saved: a source acknowledges what it rejects, and cannot be run again like `ingest`.
 A source therefore saves the reading and logs the cause (`MappedValuesTest.acceptsABrokersMessageWithAWarningWhileAKeyHasNeverOccurred`). With a misspelled pointer it saves readings without that field until the mapping is corrected.

@@ -11,7 +11,10 @@ import java.util.regex.Pattern;
  * misspelling.
  */
 final class Misspellings {
-  private static final Pattern WORD = Pattern.compile("\\p{Lu}?\\p{Ll}+|[\\p{L}\\p{N}]");
+  /** A sign is a word, unless it is a hyphen between letters or digits. */
+  private static final Pattern WORD =
+      Pattern.compile("\\p{Lu}?\\p{Ll}+|[\\p{L}\\p{N}+]|(?<![\\p{L}\\p{N}])-|-(?![\\p{L}\\p{N}])");
+
   private static final int MIN_WORD_LENGTH = 4;
 
   private Misspellings() {}
@@ -20,7 +23,8 @@ final class Misspellings {
   static boolean areSimilar(String first, String second) {
     List<String> firstWords = listWords(first);
     List<String> secondWords = listWords(second);
-    if (firstWords.isEmpty()) {
+    // The case of a single letter has a meaning, as in V for a voltage and v for a version.
+    if (firstWords.isEmpty() || first.length() == 1) {
       return false;
     }
     boolean similar = firstWords.size() == secondWords.size();
