@@ -32,13 +32,27 @@ The former rule keeps a view that it has shed, and only the new rule of that sta
 | The new rule's shed is refused until a dispatcher has restored | Leaves the load off until then |
 | The former rule keeps the view until a confirmed restore | A receiver that no longer controls the transformer would block the new rule for ever. So a failed command ends the wait too |
 
-Only the fix was built. Its first version made a rule lose a view with two ancestors after an incomplete listing, which cleared that set's mark. A mark now lasts while the view is in both sets
+Only the fix was built. Its first version made a rule lose a view with two ancestors after an incomplete listing, which cleared that set's mark. The mark was then made to last while the view is in both sets
 (`bothRulesKeepASharedViewAcrossANetworkPartition`).
+
+**Sixth fix.** That caused a double shed, which a model that tested it found with real processes. During a network partition, a substation moved to another region and back, or on to a third.
+An incomplete listing drops no view, so the second region's mark outlasted the move, and two marks mean two ancestors. A mark now survives a listing that lacks the view only if another set has marked the view too.
+
+The simulator ran 17 sequences of up to three moves, a network partition and an overload, each with one webhook and with one per region. These shed the view more than once:
+
+| Version | One webhook | One per region |
+|---|---|---|
+| Before the fifth fix | 0 | 14 |
+| A mark lasts while the view is in both sets | 10 | 10 |
+| The sixth fix | 0 | 0 |
+
+Keeping the marks that a complete listing had confirmed was not built: the destination of a move can list completely while the former set is outdated, and lose a site afterwards.
 
 **Cost.** A hold that is running at the handover starts anew. A shared view gets its second rules about 20 s late.
 
 **Limit.** If the former rule's command fails, its state is `unknown` and awaits a dispatcher, and the new rule sheds an overload, as any rule does after `unknown`.
+Only an ancestor's owner clears its mark. By the code, a view still gets two rules if it moves while the former set is outdated, is marked, and moves again while the second ancestor's owner is unreachable.
 
 **Test.** `WildcardRuleTest.aViewThatMovesBetweenTwoRulesIsShedOnce`, `aRuleWithOtherThresholdsContinuesTheShedOfAMovedView`, `rulesWithDifferentWebhooksNeverCoverAMovedViewTogether`,
 `aShedViewThatMovesToARuleWithAnotherWebhookIsShedOnce`, `aViewThatLeavesAnUnreachableAncestorIsShedOnce`, `anInhibitOfEitherRuleCoversAShedViewThatHasMoved`,
-`aViewThatMovesRepeatedlyIsShedOnceAndRestored`, `aMovedViewGetsItsNewRuleWhileTheFormerAncestorIsUnreachable` and `bothRulesCoverAViewThatGetsASecondAncestorOfOneType`.
+`aViewThatMovesRepeatedlyIsShedOnceAndRestored`, `aViewThatMovesAndReturnsDuringANetworkPartitionIsShedOnce`, `aMovedViewGetsItsNewRuleWhileTheFormerAncestorIsUnreachable` and `bothRulesCoverAViewThatGetsASecondAncestorOfOneType`.

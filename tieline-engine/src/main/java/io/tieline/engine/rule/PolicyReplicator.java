@@ -155,13 +155,15 @@ final class PolicyReplicator {
   }
 
   /**
-   * Returns {@link RulePolicy#getSharedViews} after a listing of {@code listedViews}. A view stays
-   * shared while it is in both sets, because the rule would otherwise lose it to the other one.
+   * Returns {@link RulePolicy#getSharedViews} after a listing of {@code listedViews}. A view that
+   * the listing lacks stays shared only if another set counts it as shared too: it then has two
+   * ancestors, and the rule would lose it to the other one. Otherwise it may have moved again.
    */
   private LongStream findSharedViews(Rule wildcard, ViewSet listedViews, ViewSet retainedViews) {
     String key = RulePolicy.formatViewSetKey(wildcard);
     List<ViewSet> otherSets = book.policy.listOtherViewSets(wildcard);
     LongPredicate isInOtherSet = hash -> otherSets.stream().anyMatch(set -> set.containsHash(hash));
+    List<ViewSet> otherSharedSets = book.policy.listOtherSharedViews(wildcard);
     Map<Long, Integer> formerCounts = sharedListingCounts.getOrDefault(key, Map.of());
     Map<Long, Integer> counts = new HashMap<>();
     listedViews
@@ -173,7 +175,10 @@ final class PolicyReplicator {
         book.policy
             .getSharedViews(wildcard)
             .streamHashes()
-            .filter(hash -> listedViews.containsHash(hash) || retainedViews.containsHash(hash))
+            .filter(hash ->
+                listedViews.containsHash(hash)
+                    || (retainedViews.containsHash(hash)
+                        && otherSharedSets.stream().anyMatch(set -> set.containsHash(hash))))
             .filter(isInOtherSet),
         counts.entrySet().stream()
             .filter(entry -> entry.getValue() >= MIN_SHARED_LISTING_COUNT)

@@ -52,8 +52,8 @@ final class RuleFixture {
   static final long MS = 1_000_000;
   static final String REGION = "region/R1";
 
-  final String[] sites = {"a", "a", "a", "b"};
-  final int[] firstMeters = {0, 10, 20, 30};
+  String[] sites = {"a", "a", "a", "b"};
+  final int[] firstMeters = {0, 10, 20, 30, 40};
   final List<Decision> commands = new ArrayList<>();
   final List<Long> attemptTimesMs = new ArrayList<>();
   final SimulatedCluster cluster;
@@ -67,6 +67,9 @@ final class RuleFixture {
 
   /** By transformer; null gives each site one substation. */
   String @Nullable [] substationIds;
+
+  /** By transformer; null puts all into {@link #REGION}. */
+  String @Nullable [] regionIds;
 
   int criticalIndex = -1;
   Map<String, Integer> reportIntervalsS = Map.of();
@@ -222,7 +225,7 @@ final class RuleFixture {
           new Transformer(
               "T" + index,
               substationIds == null ? "S-" + sites[index] : substationIds[index],
-              "R1",
+              regionIds == null ? "R1" : regionIds[index],
               sites[index],
               ratingVa,
               meterIds,
@@ -266,6 +269,14 @@ final class RuleFixture {
     return editor
         .readTopology()
         .thenCompose(topology -> editor.applyPlan(TopologyPlanner.planChange(topology, graph)));
+  }
+
+  /** Applies the topology from {@code site}, and skips the sites that it cannot reach. */
+  void applyTopologyAt(String site) {
+    Graph graph = buildGraph();
+    cluster.waitForResult(
+        new TopologyEditor(cluster.createAdminClient(site), cluster.getNewestMap(site), site)
+            .applyChange(_ -> true, topology -> TopologyPlanner.planChange(topology, graph)));
   }
 
   RuleAdministration createAdministration() {

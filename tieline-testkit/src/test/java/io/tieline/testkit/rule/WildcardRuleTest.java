@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One rule for many views. Each transformer has ten meters and a rating of 1 kVA. */
 class WildcardRuleTest {
@@ -429,6 +430,41 @@ class WildcardRuleTest {
 
     runAtPower(200);
     assertThat(listCommandsOfT3()).containsExactlyInAnyOrder("SHED R1", "SHED R2");
+  }
+
+  /** R1 and R2 both reach into site b, so neither set drops S0 while it is disconnected. */
+  @ParameterizedTest
+  @ValueSource(strings = {"http://receiver", "http://other-receiver"})
+  void aViewThatMovesAndReturnsDuringANetworkPartitionIsShedOnce(String webhookOfR2) {
+    fixture.transformerCount = 5;
+    fixture.sites = new String[] {"a", "a", "a", "b", "b"};
+    fixture.substationIds = new String[] {"S0", "S1", "S2", "S3", "S4"};
+    fixture.regionIds = new String[] {"R1", "R1", "R2", "R1", "R2"};
+    changeTopology();
+    gateway.endMeter = 10;
+    List<Rule> rules = new ArrayList<>();
+    for (String regionId : List.of("R1", "R2")) {
+      fixture.name = regionId;
+      fixture.below = new ActorAddress("region", regionId);
+      rules.add(fixture.createRule("substation/*", "power_w", 1_000, 800, 500));
+      fixture.webhookUrl = webhookOfR2;
+    }
+    fixture.applyRules(rules.toArray(Rule[]::new));
+
+    cluster.getNetwork().isolate("b");
+    for (String regionId : List.of("R2", "R1")) {
+      fixture.regionIds[0] = regionId;
+      fixture.applyTopologyAt("a");
+      fixture.runFor(30_000);
+    }
+    runAtPower(200);
+    cluster.getNetwork().heal();
+    fixture.runFor(10_000);
+    gateway.powerW = 10;
+    fixture.runFor(3_000);
+
+    assertThat(listCommandsOf("S0")).containsExactly("SHED R1", "RESTORE R1");
+    assertThat(fixture.listRules().removedRules()).isEmpty();
   }
 
   private static ViewDefinition addInput(ViewDefinition view, String address) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -197,9 +198,18 @@ public final class RulePolicy {
 
   /** Returns the sets of the same view type below the other views of the type of {@code below}. */
   public List<ViewSet> listOtherViewSets(Rule wildcard) {
+    return listSetsOfOtherAncestors(wildcard, this::getViewSet);
+  }
+
+  /** Returns the {@link #getSharedViews} of each of the {@link #listOtherViewSets}. */
+  public List<ViewSet> listOtherSharedViews(Rule wildcard) {
+    return listSetsOfOtherAncestors(wildcard, this::getSharedViews);
+  }
+
+  private List<ViewSet> listSetsOfOtherAncestors(Rule wildcard, Function<Rule, ViewSet> getSet) {
     return wildcards.stream()
         .filter(other -> hasOtherAncestor(wildcard, other))
-        .map(this::getViewSet)
+        .map(getSet)
         .distinct()
         .toList();
   }
