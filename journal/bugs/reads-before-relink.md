@@ -15,4 +15,7 @@ The flag is right, because the node cannot know which views that change concerne
 
 **Limit.** A node that has not yet heard of the other side's change cannot flag a view that had no input there. That is also so during the network partition.
 
+**Cost.** Only the site that made the change relinks. If it is down at the heal, every read below a view of the skipped site stays flagged until it returns,
+and a report or a follower's first page took 3.3 s instead of 0.1 to 0.3 s (a tester, with three sites). The flag stays, because the unreachable site may have moved a transformer below that view.
+
 **Test.** `ReadDuringChangeTest.readsAfterAHealAreFlaggedUntilTheViewsAreRelinked`.
