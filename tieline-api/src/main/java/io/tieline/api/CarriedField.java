@@ -31,7 +31,7 @@ public record CarriedField(int field, int ageField, long maxAgeMs) {
       boolean isBound = stepMs == 0 || row.get(ageField) == ActorSchema.NULL;
       setAge(
           row,
-          stepMs < 0 ? 0 : getMinAgeMs(row) + stepMs,
+          stepMs < 0 || (isBound && row.hasFormat4Rules()) ? 0 : getMinAgeMs(row) + stepMs,
           isBound ? -1 : getAgeSign(row, stepMs, timestampMs));
     }
   }
@@ -46,7 +46,7 @@ public record CarriedField(int field, int ageField, long maxAgeMs) {
     boolean newer =
         (row.get(ageField) == ActorSchema.NULL && row.get(field) == ActorSchema.NULL)
             || ageMs < getMinAgeMs(row);
-    if (value == ActorSchema.NULL || !newer || ageMs < 0) {
+    if (value == ActorSchema.NULL || !newer || ageMs < 0 || (ageMs == 0 && row.hasFormat4Rules())) {
       return false;
     }
     row.set(field, value);

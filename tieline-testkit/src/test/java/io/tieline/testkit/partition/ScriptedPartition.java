@@ -1,9 +1,13 @@
 package io.tieline.testkit.partition;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.tieline.api.Application;
 import io.tieline.engine.history.HistoryService;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.entry.EntryType;
+import io.tieline.engine.partition.feed.FeedStatus;
+import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.protocol.link.RowTables;
 import io.tieline.raft.Replica;
 import io.tieline.raft.StateMachine;
@@ -31,6 +35,9 @@ final class ScriptedPartition {
 
   /** While set, events are committed as entries of format version 2. */
   boolean logsVersion2Events;
+
+  /** While set, ticks lack the record that ends the rules of disk format 4. */
+  boolean logsFormat4Ticks;
 
   private final int id;
   private final EventLoop loop;
@@ -141,12 +148,21 @@ final class ScriptedPartition {
       if (logsVersion2Events && command[0] == EntryType.EVENTS.ordinal()) {
         command[0] = (byte) EntryType.EVENTS_V2.ordinal();
       }
-      log.add(command);
-      applyEntry(log.size(), command);
+      boolean isTick = command[0] == EntryType.TICK.ordinal();
+      log.add(logsFormat4Ticks && isTick ? removeSourceRules(command) : command);
+      applyEntry(log.size(), log.getLast());
     }
     leader.replica().confirmRound();
     follower.replica().confirmRound();
     leader.machine().onProgress();
+  }
+
+  private static byte[] removeSourceRules(byte[] tick) {
+    WireWriter record = new WireWriter();
+    ActorGraph.writeFeedStatus(record, "", FeedStatus.SOURCE_RULES, 5);
+    return new String(tick, ISO_8859_1)
+        .replace(new String(record.toByteArray(), ISO_8859_1), "")
+        .getBytes(ISO_8859_1);
   }
 
   private void applyEntry(long index, byte[] command) {

@@ -16,6 +16,8 @@ final class SourceCursor implements Input, MutableRow {
   private final int fieldCapacity;
   private int offset;
 
+  boolean hasFormat4Rules;
+
   SourceCursor(SourceTable sources, ActorTypes types) {
     this.sources = sources;
     this.types = types;
@@ -65,6 +67,11 @@ final class SourceCursor implements Input, MutableRow {
   @Override
   public boolean isStale() {
     return getRow().isStale();
+  }
+
+  @Override
+  public boolean hasFormat4Rules() {
+    return hasFormat4Rules;
   }
 
   /** Returns the source with its present status. */

@@ -98,6 +98,7 @@ final class SourceUpdater {
     this.typeIndex = typeIndex;
     this.backfill = backfill;
     this.replay = replay;
+    source.hasFormat4Rules = !hasFormat5Rules();
     mayBeOrdered = !backfill && !views.parameters.hasReportIntervals();
     this.status = status;
     this.version = version;
@@ -362,7 +363,7 @@ final class SourceUpdater {
   private int applyCommonEvents(long[] values, int start, int end) {
     int viewTypeIndex = views.getTypeIndex(sources.getView((int) values[start]));
     SourceType sourceType = graph.types.getSourceType(typeIndex);
-    if ((status & SourceTable.NOT_LIVE_MASK) != 0) {
+    if ((status & SourceTable.NOT_LIVE_MASK) != 0 || source.hasFormat4Rules) {
       // A backlog loses feeds, and must not grow because their events cost much more.
       for (int index = start; index < end; index++) {
         evaluator.retractSource((int) values[index], version);
@@ -452,13 +453,7 @@ final class SourceUpdater {
     if (overtaken) {
       getType().applyOvertakenEvent(event, source);
     }
-    boolean knownZero =
-        !overtaken
-            && graph
-                .types
-                .getLoops(graph, typeIndex, views.getTypeIndex(sources.getView(handle)))
-                .applyEvent(
-                    sources.rows, getType(), handle, event.values(), index, effect.isShown());
+    boolean knownZero = !overtaken && applyToRow(handle, index, event, effect.isShown());
     if (!effect.isShown() && !backfill) {
       buffers.setResult(index, EventResult.SAVED_NOT_SHOWN);
     }
@@ -491,6 +486,22 @@ final class SourceUpdater {
             && !wasKnownZero
             && followsWithoutPause(handle, event),
         wasKnownZero);
+  }
+
+  /** Returns whether the source is a known zero afterward. {@link #source} must be at it. */
+  private boolean applyToRow(int handle, int index, StagedEvent event, boolean shown) {
+    if (!source.hasFormat4Rules) {
+      return graph
+          .types
+          .getLoops(graph, typeIndex, views.getTypeIndex(sources.getView(handle)))
+          .applyEvent(sources.rows, getType(), handle, event.values(), index, shown);
+    }
+    if (shown) {
+      getType().applyEvent(event, source);
+    } else {
+      getType().applyLateEvent(event, source);
+    }
+    return getType().isKnownZero(source);
   }
 
   private boolean followsWithoutPause(int handle, StagedEvent event) {
