@@ -145,6 +145,10 @@ final class TakeOverSiteCommand extends SessionSubcommand {
             + " lost: send the events from before "
             + Instant.ofEpochMilli(result.completeUnixMs())
             + " on again, as backfill, and apply the rules again.");
+    if (backupDirectory != null) {
+      lines.add(
+          "Its armed rules of single views send no command until you run 'tieline rules apply'.");
+    }
     if (!result.missingHistory().isEmpty()) {
       lines.add(
           "The copy lacks these rows"

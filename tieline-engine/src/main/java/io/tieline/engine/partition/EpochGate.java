@@ -5,6 +5,7 @@ import io.tieline.engine.partition.change.EpochState;
 import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.replica.PartitionState;
 import io.tieline.engine.rule.book.RuleBook;
+import io.tieline.engine.rule.book.RuleEntries;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
@@ -119,7 +120,9 @@ final class EpochGate {
     long formerClusterId = state.getGraph().getSettings().clusterId();
     boolean restored =
         loss != null && !site.isHosted() && formerClusterId != map.getSettings().clusterId();
+    boolean suspendsRules = loss != null && epoch.takenOverFromBackup();
     if ((!restored || proposer.test(RuleBook.encodeClusterAssignment(formerClusterId)))
+        && (!suspendsRules || proposer.test(RuleEntries.encodeSuspension(map.getSettings().clusterId())))
         && (!needsVerification || proposer.test(Verification.RESTORED.encodeEntry()))
         && proposer.test(ChangeCommands.encodeEpoch(next, loss))) {
       proposed = next;

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     has acknowledged that; otherwise null
  * @param departures the latest planned moves, oldest first
  * @param origin the backup of the last restore, or null
+ * @param takenOverFromBackup whether the epoch began with a takeover from a backup
  */
 public record SiteEpoch(
     long number,
@@ -34,9 +35,10 @@ public record SiteEpoch(
     @Nullable Move pendingMove,
     @Nullable Loss unacknowledgedLoss,
     List<Departure> departures,
-    @Nullable Origin origin) {
+    @Nullable Origin origin,
+    boolean takenOverFromBackup) {
   public static final SiteEpoch INITIAL =
-      new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null, null, List.of(), null);
+      new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null, null, List.of(), null, false);
 
   private static final int MAX_LOSS_COUNT = 8;
   private static final int MAX_DEPARTURE_COUNT = 8;
@@ -47,6 +49,8 @@ public record SiteEpoch(
   private static final int HAS_FORMAT_4_DEPARTURE = 4;
   private static final int HAS_ORIGIN = 8;
   private static final int HAS_DEPARTURES = 16;
+
+  private static final int TAKEN_OVER_FROM_BACKUP = 32;
 
   /** The site may lack the events that were acknowledged between these times. */
   public record Loss(long startUnixMs, long endUnixMs) {
@@ -80,7 +84,8 @@ public record SiteEpoch(
         null,
         unacknowledgedLoss,
         departures,
-        origin);
+        origin,
+        false);
   }
 
   /**
@@ -99,7 +104,8 @@ public record SiteEpoch(
         null,
         unacknowledgedLoss,
         departures,
-        origin);
+        origin,
+        false);
   }
 
   private static List<Loss> appendLoss(List<Loss> others, Loss loss) {
@@ -154,7 +160,8 @@ public record SiteEpoch(
         pendingMove,
         loss,
         departures,
-        origin);
+        origin,
+        takenOverFromBackup);
   }
 
   /** Returns the loss with which this epoch began; null if it began without one. */
@@ -182,7 +189,8 @@ public record SiteEpoch(
         pendingMove,
         null,
         departures,
-        origin);
+        origin,
+        takenOverFromBackup);
   }
 
   public SiteEpoch withPendingMove(@Nullable Move move) {
@@ -196,7 +204,8 @@ public record SiteEpoch(
         move,
         unacknowledgedLoss,
         departures,
-        origin);
+        origin,
+        takenOverFromBackup);
   }
 
   /**
@@ -224,7 +233,8 @@ public record SiteEpoch(
                 departures.stream().skip(Math.max(0, departures.size() + 1 - MAX_DEPARTURE_COUNT)),
                 Stream.of(departure))
             .toList(),
-        origin);
+        origin,
+        takenOverFromBackup);
   }
 
   public SiteEpoch withIdleNodes(List<NodeInfo> nodes) {
@@ -238,7 +248,8 @@ public record SiteEpoch(
         pendingMove,
         unacknowledgedLoss,
         departures,
-        origin);
+        origin,
+        takenOverFromBackup);
   }
 
   public SiteEpoch withOrigin(Origin newOrigin) {
@@ -252,7 +263,12 @@ public record SiteEpoch(
         pendingMove,
         unacknowledgedLoss,
         departures,
-        newOrigin);
+        newOrigin,
+        takenOverFromBackup);
+  }
+
+  public SiteEpoch withTakenOverFromBackup(boolean fromBackup) {
+    return new SiteEpoch(number, seedId, hostSite, idleNodes, minNodeEpoch, losses, pendingMove, unacknowledgedLoss, departures, origin, fromBackup);
   }
 
   /** Returns the seed id of the pending move, or 0. */
@@ -273,7 +289,8 @@ public record SiteEpoch(
             (pendingMove == null ? 0 : HAS_MOVE)
                 | (unacknowledgedLoss == null ? 0 : HAS_UNACKNOWLEDGED_LOSS)
                 | (departures.isEmpty() ? 0 : HAS_DEPARTURES)
-                | (origin == null ? 0 : HAS_ORIGIN));
+                | (origin == null ? 0 : HAS_ORIGIN)
+ | (takenOverFromBackup ? TAKEN_OVER_FROM_BACKUP : 0));
     if (origin != null) {
       output.writeLong(origin.clusterId()).writeVarLong(origin.topologyVersion());
     }
@@ -326,6 +343,7 @@ public record SiteEpoch(
         move,
         unacknowledgedLoss,
         departures,
-        origin);
+        origin,
+        (flags & TAKEN_OVER_FROM_BACKUP) != 0);
   }
 }

@@ -8,12 +8,16 @@ import io.tieline.engine.rule.RuleOperations;
 import io.tieline.engine.rule.book.Action;
 import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.engine.rule.book.RuleStatus.Reason;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
+import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -75,6 +79,37 @@ final class LostHistoryRuleTest {
     gateway.powerW = 200;
     gateway.heartbeatsOnly = false;
     assertThat(fixture.waitForCommand()).isBetween(30_000L, 33_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"transformer/T3, true", "transformer/T3, false", "transformer/*, true"})
+  void aRuleFromATakeoversBackupSendsNothingUntilItIsApplied(String view, boolean removesRule) {
+    Gateway gateway = fixture.startGateway(30, 40, 10, "");
+    fixture.applyPowerRule(view, 0);
+    MemoryStorage storage = new MemoryStorage(new HashMap<>());
+    Backup backup =
+        cluster.waitForResult(
+            new BackupWriter(cluster.createAdminClient("a"), cluster.getNewestMap("a"), storage)
+                .writeBackup());
+    if (removesRule) {
+      fixture.applyRules();
+    }
+    cluster.listNodes("b").forEach(SimulatedNode::kill);
+    fixture.runFor(15_000);
+    gateway.powerW = 200;
+    cluster.waitForResult(
+        new SiteTakeover(cluster.createAdminClient("a"), cluster.getNewestMap("a"), "b", backup)
+            .takeOverSite());
+    fixture.mapSite = "b";
+    fixture.runFor(15_000);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(fixture.listRules().rules())
+        .map(RuleStatus::reason)
+        .isEqualTo(view.equals(VIEW) ? List.of(Reason.RESTORED_FROM_BACKUP) : List.of());
+
+    fixture.applyPowerRule(VIEW, 0);
+    fixture.runFor(3_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
   }
 
   @Test

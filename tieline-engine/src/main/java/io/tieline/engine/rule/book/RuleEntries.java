@@ -28,7 +28,9 @@ public final class RuleEntries {
      */
     CONFIRMATION,
     /** Merges a {@link RulePolicy}. */
-    MERGE_POLICY
+    MERGE_POLICY,
+    /** Suspends the armed rules of single views, until they are applied again. */
+    SUSPENSION
   }
 
   /** What an owner records in an {@link EntryType#RULE_EVENT}. Ordinals are stored. */
@@ -51,6 +53,11 @@ public final class RuleEntries {
 
   public static byte[] encodeOperatorDecision(DecisionProposal proposal) {
     return proposal.write(startCommand(Command.DECISION)).toByteArray();
+  }
+
+  /** {@code clusterId} is that of the running cluster. */
+  public static byte[] encodeSuspension(long clusterId) {
+    return startCommand(Command.SUSPENSION).writeLong(clusterId).toByteArray();
   }
 
   public static byte[] encodePolicy(RulePolicy policy) {

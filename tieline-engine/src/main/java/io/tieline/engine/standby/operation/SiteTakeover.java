@@ -470,7 +470,8 @@ public final class SiteTakeover {
             .createRecovered(
                 seeder.createSeedId(),
                 host.name(),
-                new SiteEpoch.Loss(copyUnixMs, admin.getLoop().getWallClockMs()));
+                new SiteEpoch.Loss(copyUnixMs, admin.getLoop().getWallClockMs()))
+.withTakenOverFromBackup(backup != null);
     SiteMap placed =
         SiteSeeder.placeGroups(site, epoch, host.nodes(), usableNodes)
             .withVersion(site.version() + VERSION_MARGIN);
