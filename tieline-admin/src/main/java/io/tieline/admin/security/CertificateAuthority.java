@@ -177,8 +177,11 @@ public final class CertificateAuthority {
           builder
               .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))
               .getEncoded();
-      PrivateFiles.writeText(keyFile, formatPem("PRIVATE KEY", subjectKey.getEncoded()));
-      Files.writeString(certificateFile, formatPem("CERTIFICATE", encoded));
+      // A full disk must not leave the new key beside the former certificate.
+      FileReplacer.replaceFile(certificateFile, path -> {
+        Files.writeString(path, formatPem("CERTIFICATE", encoded));
+        PrivateFiles.writeText(keyFile, formatPem("PRIVATE KEY", subjectKey.getEncoded()));
+      });
     } catch (OperatorCreationException exception) {
       throw new IOException(KEY_FILE + " is not an ECDSA key", exception);
     }

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -71,16 +70,7 @@ public final class PrivateFiles {
    */
   public static void writeText(Path file, String text) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-    Path temporary = Files.createTempFile(directory, ".tieline", null);
-    try {
-      Files.writeString(temporary, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-      // Until the directory is synced, a power loss can bring back a revoked token.
-      try (FileChannel channel = FileChannel.open(directory)) {
-        channel.force(true);
-      }
-    } finally {
-      Files.deleteIfExists(temporary);
-    }
+    FileReplacer.writeAndRename(
+        Files.createTempFile(directory, ".tieline", null), file, path -> Files.writeString(path, text));
   }
 }

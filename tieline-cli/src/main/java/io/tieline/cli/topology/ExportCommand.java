@@ -8,7 +8,6 @@ import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.planning.ClusterTopology;
 import io.tieline.protocol.cluster.ClusterMap;
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -47,9 +46,8 @@ final class ExportCommand implements Callable<Integer> {
                         .readTopologyOnce(partitionId -> true)
                         .thenApply(ClusterTopology::toReconciledGraph));
           });
-      try (Writer output = TopologyCommand.openOutput(file, force)) {
-        Application.find(map.getSettings().application()).writeTopology(graph, output);
-      }
+      Application application = Application.find(map.getSettings().application());
+      TopologyCommand.writeOutput(file, force, output -> application.writeTopology(graph, output));
     }
     return 0;
   }

@@ -1,5 +1,6 @@
 package io.tieline.cli.topology;
 
+import io.tieline.admin.security.FileReplacer;
 import io.tieline.cli.OutputOptions;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyGenerator;
@@ -14,7 +15,6 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,24 +40,35 @@ public final class TopologyCommand {
       @Mixin OutputOptions output)
       throws IOException {
     Topology topology = TopologyGenerator.generate(shape.createShape());
-    TopologyWriter.write(topology, openOutput(file, force));
+    writeOutput(file, force, writer -> TopologyWriter.write(topology, writer));
     if (file != null) {
       printSummary(topology, output);
     }
   }
 
-  /** Opens {@code file}, or standard output if that is null. */
-  static Writer openOutput(@Nullable Path file, boolean force) throws IOException {
+  @FunctionalInterface
+  interface TextWriter {
+    void writeText(Writer output) throws IOException;
+  }
+
+  /** Writes to {@code file}, or to standard output if that is null. */
+  static void writeOutput(@Nullable Path file, boolean force, TextWriter writer) throws IOException {
     if (file == null) {
       // System.out hides write errors, such as a full disk.
-      return new OutputStreamWriter(
-          new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8);
+      try (Writer output = new OutputStreamWriter(
+          new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8)) {
+        writer.writeText(output);
+      }
+      return;
     }
     if (!force && Files.exists(file) && Files.size(file) > 0) {
       throw new IOException(file + " already exists; add --force to replace it");
     }
-    return Files.newBufferedWriter(
-        file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING);
+    FileReplacer.replaceFile(file, path -> {
+      try (Writer output = Files.newBufferedWriter(path)) {
+        writer.writeText(output);
+      }
+    });
   }
 
   @Command(name = "check", description = "Validate a topology file and print its counts.")

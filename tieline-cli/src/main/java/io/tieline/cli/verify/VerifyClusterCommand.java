@@ -1,5 +1,6 @@
 package io.tieline.cli.verify;
 
+import io.tieline.admin.security.FileReplacer;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
 import io.tieline.devtools.load.ClusterAccess;
@@ -124,7 +125,7 @@ final class VerifyClusterCommand implements Callable<Integer> {
     } finally {
       // Saving takes a fifth of the run's duration, so the verdict comes first.
       if (historyFile != null) {
-        history.write(historyFile);
+        FileReplacer.replaceFile(historyFile, history::write);
       }
     }
   }
