@@ -62,14 +62,14 @@ final class BackupCommand extends SessionSubcommand {
           + MissingHistory.formatLines(missingHistory);
     }
     return ", with every event that was acknowledged before %s%s."
-        .formatted(Instant.ofEpochMilli(backup.getCompleteUnixMs()), describeLosses(backup));
+        .formatted(Instant.ofEpochMilli(backup.getCompleteUnixMs()), describeLosses(backup.acknowledgedLostIds().size()));
   }
 
   /** Returns a clause about the acknowledged losses of {@code backup}; empty without any. */
-  static String describeLosses(Backup backup) {
-    return backup.acknowledgedLostIds().isEmpty()
+  static String describeLosses(int segmentCount) {
+    return segmentCount == 0
         ? ""
         : ", except in %d lost segments whose loss was acknowledged"
-            .formatted(backup.acknowledgedLostIds().size());
+            .formatted(segmentCount);
   }
 }

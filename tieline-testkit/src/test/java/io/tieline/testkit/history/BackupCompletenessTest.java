@@ -98,6 +98,8 @@ final class BackupCompletenessTest {
             acknowledged.copies(),
             acknowledged.segments(),
             List.of());
+    assertThat(acknowledged.countOmittedSegments()).isOne();
+    assertThat(legacy.countOmittedSegments()).isOne();
     List<Segment> omitted = legacy.findMissingSegments();
     assertThat(omitted).containsExactly(corrupt.withLost(true));
     assertThat(restoreAndAudit(legacy, (audit, _) -> audit.omitAcknowledgedLosses(omitted)))

@@ -118,6 +118,14 @@ public record Backup(
         .toList();
   }
 
+  /**
+   * Returns how many listed segments the backup lacks, whether or not their loss is acknowledged. A
+   * manifest before version 4 names no acknowledged loss.
+   */
+  public int countOmittedSegments() {
+    return acknowledgedLostIds.size() + findMissingSegments().size();
+  }
+
   /** Returns the segments that the checkpoints list and the backup has. */
   public List<Segment> readRestorableSegments() {
     Set<Long> storedIds = segments.stream().map(Segment::id).collect(Collectors.toSet());
