@@ -23,6 +23,7 @@ public final class AtomicFile {
   private final List<Runnable> pendingCallbacks = new ArrayList<>();
   private @Nullable WireWriter pendingContent;
   private boolean writing;
+  private boolean hadEarlierVersion;
 
   /** Uses the file {@code name}, whose content has the format {@code version}. */
   public AtomicFile(EventLoop loop, Disk disk, String name, int version) {
@@ -49,7 +50,13 @@ public final class AtomicFile {
     if (body == null) {
       loop.getLog().logWarning("ignored file " + name + ": its checksum does not match");
     }
+    hadEarlierVersion = body != null && Envelope.readVersion(content) < version;
     return body;
+  }
+
+  /** Returns whether the last {@link #read} found an intact file of an earlier format version. */
+  public boolean hadEarlierVersion() {
+    return hadEarlierVersion;
   }
 
   /** Like {@link #read}, for a directory that this process does not own. It logs nothing. */

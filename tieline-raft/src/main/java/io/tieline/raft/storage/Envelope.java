@@ -72,6 +72,11 @@ final class Envelope {
     return new WireReader(content, HEADER_BYTES, length);
   }
 
+  /** {@code content} must start with an intact envelope. */
+  static int readVersion(byte[] content) {
+    return new WireReader(content, VERSION_OFFSET, Integer.BYTES).readInt();
+  }
+
   static int computeChecksum(byte[] content, int startOffset, int endOffset) {
     CRC32C checksum = new CRC32C();
     checksum.update(content, startOffset, endOffset - startOffset);

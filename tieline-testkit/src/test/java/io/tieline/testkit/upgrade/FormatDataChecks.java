@@ -20,6 +20,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.raft.ReplicationLimits;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,6 +91,18 @@ abstract class FormatDataChecks {
     assertThat(report.isComplete()).as("%s", report).isTrue();
     assertThat(report.savedCount()).isEqualTo(5 * 16);
     checkRows("rows");
+  }
+
+  /** Release 0.3.0 reads version 3 of that file, and stops at a later one. */
+  @Test
+  void rewritesTheMapFileInAVersionThatEarlierReleasesRefuse() {
+    archive.startNodes(cluster, "a", "b", "c");
+    world.runFor(SECOND_NS);
+    for (SimulatedNode node : cluster.listNodes()) {
+      byte[] content = Objects.requireNonNull(node.getDisk().captureImage().get("cluster-map"));
+      // The envelope's magic and checksum precede its version.
+      assertThat(new WireReader(content, 8, Integer.BYTES).readInt()).isGreaterThan(3);
+    }
   }
 
   @Test

@@ -44,7 +44,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeDirectory extends AbstractDirectory {
   private static final String FILE_NAME = "cluster-map";
-  private static final int FILE_VERSION = 3;
+
+  /** Version 4 has the body of version 3. It makes release 0.3.0 refuse the data directory. */
+  private static final int FILE_VERSION = 4;
 
   private final NodeInfo self;
   private final Application application;
@@ -95,6 +97,9 @@ public final class NodeDirectory extends AbstractDirectory {
     WireReader saved = file.read();
     if (saved != null) {
       restoreMap(saved);
+      if (file.hadEarlierVersion()) {
+        file.write(encodeFile(Objects.requireNonNull(copy.getMap())), () -> {});
+      }
       loop.createTimer(this::publishCopy).scheduleBy(loop.getNowNs());
     }
   }
@@ -238,14 +243,17 @@ public final class NodeDirectory extends AbstractDirectory {
       return;
     }
     copy.setMap(map);
-    WireWriter content =
-        MapCodec.writeMap(new WireWriter().writeString(self.name()).writeString(self.site()), map);
+    WireWriter content = encodeFile(map);
     if (getMap() == null) {
       file.write(content, this::publishCopy);
     } else {
       file.write(content, () -> {});
       publishCopy();
     }
+  }
+
+  private WireWriter encodeFile(ClusterMap map) {
+    return MapCodec.writeMap(new WireWriter().writeString(self.name()).writeString(self.site()), map);
   }
 
   /** Returns the map in the data directory of another node; null if it has no intact one. */
