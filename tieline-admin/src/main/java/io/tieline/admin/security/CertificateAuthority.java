@@ -178,10 +178,12 @@ public final class CertificateAuthority {
               .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))
               .getEncoded();
       // A full disk must not leave the new key beside the former certificate.
-      FileReplacer.replaceFile(certificateFile, path -> {
-        Files.writeString(path, formatPem("CERTIFICATE", encoded));
-        PrivateFiles.writeText(keyFile, formatPem("PRIVATE KEY", subjectKey.getEncoded()));
-      });
+      FileReplacer.replaceFile(
+          certificateFile,
+          path -> {
+            Files.writeString(path, formatPem("CERTIFICATE", encoded));
+            PrivateFiles.writeText(keyFile, formatPem("PRIVATE KEY", subjectKey.getEncoded()));
+          });
     } catch (OperatorCreationException exception) {
       throw new IOException(KEY_FILE + " is not an ECDSA key", exception);
     }

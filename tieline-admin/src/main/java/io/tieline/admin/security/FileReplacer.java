@@ -2,7 +2,9 @@ package io.tieline.admin.security;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -31,7 +33,15 @@ public final class FileReplacer {
       return;
     }
     Path target = exists ? file.toRealPath() : file;
-    Path temporary = Files.createFile(target.resolveSibling(".tieline" + UUID.randomUUID()));
+    Path directory = Objects.requireNonNull(target.toAbsolutePath().getParent());
+    // An error must not name the temporary file.
+    if (!Files.exists(directory)) {
+      throw new NoSuchFileException(file.toString());
+    }
+    if (!Files.isWritable(directory) || (exists && !Files.isWritable(target))) {
+      throw new AccessDeniedException((Files.isWritable(directory) ? file : directory).toString());
+    }
+    Path temporary = Files.createFile(directory.resolve(".tieline" + UUID.randomUUID()));
     writeAndRename(
         temporary,
         target,

@@ -71,6 +71,8 @@ public final class PrivateFiles {
   public static void writeText(Path file, String text) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     FileReplacer.writeAndRename(
-        Files.createTempFile(directory, ".tieline", null), file, path -> Files.writeString(path, text));
+        Files.createTempFile(directory, ".tieline", null),
+        file,
+        path -> Files.writeString(path, text));
   }
 }

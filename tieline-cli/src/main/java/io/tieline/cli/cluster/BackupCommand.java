@@ -62,14 +62,15 @@ final class BackupCommand extends SessionSubcommand {
           + MissingHistory.formatLines(missingHistory);
     }
     return ", with every event that was acknowledged before %s%s."
-        .formatted(Instant.ofEpochMilli(backup.getCompleteUnixMs()), describeLosses(backup.acknowledgedLostIds().size()));
+        .formatted(
+            Instant.ofEpochMilli(backup.getCompleteUnixMs()),
+            describeLosses(backup.acknowledgedLostIds().size()));
   }
 
   /** Returns a clause about the acknowledged losses of {@code backup}; empty without any. */
   static String describeLosses(int segmentCount) {
     return segmentCount == 0
         ? ""
-        : ", except in %d lost segments whose loss was acknowledged"
-            .formatted(segmentCount);
+        : ", except in %d lost segments whose loss was acknowledged".formatted(segmentCount);
   }
 }

@@ -60,7 +60,8 @@ final class RestoreCommand extends ClusterSubcommand {
     printProgress(
         missingHistory.isEmpty()
             ? "restored every event that was acknowledged before %s%s; send the later ones again"
-                .formatted(completeTime, BackupCommand.describeLosses(backup.countOmittedSegments()))
+                .formatted(
+                    completeTime, BackupCommand.describeLosses(backup.countOmittedSegments()))
             : "the restore is incomplete. Send the events from %s on again. The backup lacks these earlier rows, or they exceed the nodes' max_history_bytes:%s"
                 .formatted(completeTime, MissingHistory.formatLines(missingHistory)));
     printProgress(

@@ -52,11 +52,13 @@ public final class TopologyCommand {
   }
 
   /** Writes to {@code file}, or to standard output if that is null. */
-  static void writeOutput(@Nullable Path file, boolean force, TextWriter writer) throws IOException {
+  static void writeOutput(@Nullable Path file, boolean force, TextWriter writer)
+      throws IOException {
     if (file == null) {
       // System.out hides write errors, such as a full disk.
-      try (Writer output = new OutputStreamWriter(
-          new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8)) {
+      try (Writer output =
+          new OutputStreamWriter(
+              new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8)) {
         writer.writeText(output);
       }
       return;
@@ -64,11 +66,13 @@ public final class TopologyCommand {
     if (!force && Files.exists(file) && Files.size(file) > 0) {
       throw new IOException(file + " already exists; add --force to replace it");
     }
-    FileReplacer.replaceFile(file, path -> {
-      try (Writer output = Files.newBufferedWriter(path)) {
-        writer.writeText(output);
-      }
-    });
+    FileReplacer.replaceFile(
+        file,
+        path -> {
+          try (Writer output = Files.newBufferedWriter(path)) {
+            writer.writeText(output);
+          }
+        });
   }
 
   @Command(name = "check", description = "Validate a topology file and print its counts.")

@@ -15,10 +15,13 @@ final class TopologyOutputTest {
   void aFailedWriteKeepsTheFormerFile(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("topology.csv"), "former");
     assertThatThrownBy(() ->
-            TopologyCommand.writeOutput(file, true, output -> {
-              output.write("partial");
-              throw new IOException("No space left on device");
-            }))
+            TopologyCommand.writeOutput(
+                file,
+                true,
+                output -> {
+                  output.write("partial");
+                  throw new IOException("No space left on device");
+                }))
         .hasMessageContaining("No space");
     assertThat(file).hasContent("former");
     assertThat(directory.toFile().list()).containsExactly("topology.csv");

@@ -122,7 +122,8 @@ final class EpochGate {
         loss != null && !site.isHosted() && formerClusterId != map.getSettings().clusterId();
     boolean suspendsRules = loss != null && epoch.takenOverFromBackup();
     if ((!restored || proposer.test(RuleBook.encodeClusterAssignment(formerClusterId)))
-        && (!suspendsRules || proposer.test(RuleEntries.encodeSuspension(map.getSettings().clusterId())))
+        && (!suspendsRules
+            || proposer.test(RuleEntries.encodeSuspension(map.getSettings().clusterId())))
         && (!needsVerification || proposer.test(Verification.RESTORED.encodeEntry()))
         && proposer.test(ChangeCommands.encodeEpoch(next, loss))) {
       proposed = next;

@@ -268,7 +268,18 @@ public record SiteEpoch(
   }
 
   public SiteEpoch withTakenOverFromBackup(boolean fromBackup) {
-    return new SiteEpoch(number, seedId, hostSite, idleNodes, minNodeEpoch, losses, pendingMove, unacknowledgedLoss, departures, origin, fromBackup);
+    return new SiteEpoch(
+        number,
+        seedId,
+        hostSite,
+        idleNodes,
+        minNodeEpoch,
+        losses,
+        pendingMove,
+        unacknowledgedLoss,
+        departures,
+        origin,
+        fromBackup);
   }
 
   /** Returns the seed id of the pending move, or 0. */
@@ -290,7 +301,7 @@ public record SiteEpoch(
                 | (unacknowledgedLoss == null ? 0 : HAS_UNACKNOWLEDGED_LOSS)
                 | (departures.isEmpty() ? 0 : HAS_DEPARTURES)
                 | (origin == null ? 0 : HAS_ORIGIN)
- | (takenOverFromBackup ? TAKEN_OVER_FROM_BACKUP : 0));
+                | (takenOverFromBackup ? TAKEN_OVER_FROM_BACKUP : 0));
     if (origin != null) {
       output.writeLong(origin.clusterId()).writeVarLong(origin.topologyVersion());
     }

@@ -253,7 +253,8 @@ public final class NodeDirectory extends AbstractDirectory {
   }
 
   private WireWriter encodeFile(ClusterMap map) {
-    return MapCodec.writeMap(new WireWriter().writeString(self.name()).writeString(self.site()), map);
+    return MapCodec.writeMap(
+        new WireWriter().writeString(self.name()).writeString(self.site()), map);
   }
 
   /** Returns the map in the data directory of another node; null if it has no intact one. */

@@ -471,7 +471,7 @@ public final class SiteTakeover {
                 seeder.createSeedId(),
                 host.name(),
                 new SiteEpoch.Loss(copyUnixMs, admin.getLoop().getWallClockMs()))
-.withTakenOverFromBackup(backup != null);
+            .withTakenOverFromBackup(backup != null);
     SiteMap placed =
         SiteSeeder.placeGroups(site, epoch, host.nodes(), usableNodes)
             .withVersion(site.version() + VERSION_MARGIN);
