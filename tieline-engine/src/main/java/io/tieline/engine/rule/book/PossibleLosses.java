@@ -7,6 +7,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a {@link RuleBook} may lack because committed entries may have been lost. Each such loss
@@ -104,6 +105,20 @@ public final class PossibleLosses {
           request.justification().operator(),
           cause + " has cancelled the restore of all views; check the view and repeat the request");
     }
+  }
+
+  /**
+   * A backup may have rules that were since removed or changed. Wildcard rules need no suspension:
+   * they wait for the policies of the other partitions, which have any later change. A disarmed
+   * rule sends only what an operator requests.
+   */
+  void suspendRules(long runningClusterId) {
+    book.markAllChanged();
+    Stream.concat(
+            book.getRules().stream(),
+            book.arrivals.values().stream().map(arrival -> arrival.state()))
+        .filter(state -> !state.wildcard && !state.isDisarmed())
+        .forEach(state -> state.clusterId = ~runningClusterId);
   }
 
   /** A moving state has been exported, and stays unknown in its new partition. */

@@ -125,7 +125,7 @@ public final class RuleBook {
         losses.startFormat5(graph, false);
         editor.stageEdit(RuleEdit.read(input), removedActors, movingActors);
       }
-      case SUSPENSION -> suspendRules(input.readLong());
+      case SUSPENSION -> losses.suspendRules(input.readLong());
       case CONFIRMATION -> losses.applyConfirmation(index, input.readBoolean(), graph);
       case ACTION_EVENT -> OperatorAction.read(input).logEvent(graph);
       case ACTION ->
@@ -153,17 +153,6 @@ public final class RuleBook {
             state -> !state.isSuspended(clusterId) && !state.isRequestBlocked(request, policy));
       }
     }
-  }
-
-  /**
-   * Wildcard rules need no suspension: they wait for the policies of the other partitions, which
-   * have any later change. A disarmed rule sends only what an operator requests.
-   */
-  private void suspendRules(long runningClusterId) {
-    markAllChanged();
-    Stream.concat(getRules().stream(), arrivals.values().stream().map(arrival -> arrival.state()))
-        .filter(state -> !state.wildcard && !state.isDisarmed())
-        .forEach(state -> state.clusterId = ~runningClusterId);
   }
 
   private void requestRestores(
