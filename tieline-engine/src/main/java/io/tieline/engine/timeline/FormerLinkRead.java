@@ -1,5 +1,7 @@
 package io.tieline.engine.timeline;
 
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ViewDefinition;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.engine.recording.EventRows;
 import io.tieline.engine.recording.FormerLinks;
@@ -30,8 +32,16 @@ import java.util.stream.LongStream;
  * again is another {@link Incarnation}, except for the root of the scope, which has all of its id.
  */
 final class FormerLinkRead {
+  /** The argument is {@link #siblingKeys}. */
   static final OwnerCalls.Method METHOD =
-      createMethod("partition.former-links", FormerLinkRead::writeLinks);
+      new OwnerCalls.Method(
+          "partition.former-links",
+          false,
+          (owner, scope, request) -> {
+            Set<Long> siblingKeys = Set.copyOf(request.readList(WireReader::readLong));
+            return startRead(
+                owner, scope, (links, _, reply) -> writeLinks(links, scope, siblingKeys, reply));
+          });
 
   /** Lists the keys of the scope whose views the partition owns. */
   static final OwnerCalls.Method PRESENCE_METHOD =
@@ -60,6 +70,10 @@ final class FormerLinkRead {
   private final ClusterMap map;
   private final Scope presentViews;
   private final long rootKey;
+
+  /** The present views of the root's type that have none of its local views. */
+  private final List<Long> siblingKeys;
+
   private final Map<Long, Set<Removal>> removalsByKey = new HashMap<>();
   private final Map<Departure, Set<Long>> parentKeys = new HashMap<>();
   private final Set<Removal> includedRemovals = new HashSet<>();
@@ -70,11 +84,28 @@ final class FormerLinkRead {
   private final List<Long> sourceKeys = new ArrayList<>();
   private final List<Incarnation> removedSources = new ArrayList<>();
 
-  FormerLinkRead(OwnerCalls calls, ClusterMap map, Scope presentViews, long rootKey) {
+  FormerLinkRead(OwnerCalls calls, ClusterMap map, Scope presentViews, ActorAddress root) {
     this.calls = calls;
     this.map = map;
     this.presentViews = presentViews;
-    this.rootKey = rootKey;
+    rootKey = EventRows.computeKey(root.toString());
+    siblingKeys = listSiblingKeys(map, root);
+  }
+
+  private static List<Long> listSiblingKeys(ClusterMap map, ActorAddress root) {
+    List<String> rootNames =
+        map.listLocalViews(root).stream().map(local -> local.address().toString()).toList();
+    return rootNames.isEmpty()
+        ? List.of()
+        : map.getSites().stream()
+            .flatMap(site -> site.pinnedViews().stream())
+            .filter(view -> view.address().type().equals(root.type()))
+            .filter(view -> {
+              List<String> names = view.attributes().get(ViewDefinition.LOCAL_VIEWS);
+              return names != null && Collections.disjoint(names, rootNames);
+            })
+            .map(view -> EventRows.computeKey(view.address().toString()))
+            .toList();
   }
 
   CompletableFuture<Scope> completeScope() {
@@ -86,7 +117,7 @@ final class FormerLinkRead {
     sourceKeys.clear();
     removedSources.clear();
     return calls
-        .callOwners(map, METHOD, views, 0, _ -> new WireWriter(), this::addReply)
+        .callOwners(map, METHOD, views, 0, _ -> new WireWriter().writeList(siblingKeys, WireWriter::writeLong), this::addReply)
         .thenCompose(this::findUnusedKeys)
         .thenCompose(unreachableSites -> {
           Scope found = addRemovedViews(presentViews.withUnreachableSites(unreachableSites));
@@ -171,9 +202,16 @@ final class FormerLinkRead {
     return views.addActors(keys.build(), incarnations);
   }
 
-  /** It compares versions, because the partitions apply one change at different times. */
+  /**
+   * It compares versions, because the partitions apply one change at different times. A view that
+   * a sibling of the root has linked stays below that, even if another parent has moved to the root.
+   */
   private boolean hasIncludedParent(Departure child) {
-    return parentKeys.getOrDefault(child, Set.of()).stream()
+    Set<Long> keys = parentKeys.getOrDefault(child, Set.of());
+    if (!keys.contains(rootKey) && siblingKeys.stream().anyMatch(keys::contains)) {
+      return false;
+    }
+    return keys.stream()
         .anyMatch(key ->
             removalsByKey.getOrDefault(key, Set.of()).stream()
                 .filter(parent -> parent.departure().topologyVersion() >= child.topologyVersion())
@@ -239,11 +277,11 @@ final class FormerLinkRead {
     return result;
   }
 
-  private static void writeLinks(FormerLinks.Snapshot links, Scope scope, WireWriter reply) {
+  private static void writeLinks(FormerLinks.Snapshot links, Scope scope, Set<Long> siblingKeys, WireWriter reply) {
     reply.writeList(
         links.views().stream()
             .filter(view ->
-                view.removed() || view.parentKeys().stream().anyMatch(key -> namesKey(scope, key)))
+                view.removed() || view.parentKeys().stream().anyMatch(key -> namesKey(scope, key) || siblingKeys.contains(key)))
             .toList(),
         (writer, view) -> view.write(writer));
     List<Long> keys = new ArrayList<>();

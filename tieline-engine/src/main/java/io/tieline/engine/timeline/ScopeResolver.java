@@ -65,7 +65,7 @@ final class ScopeResolver {
       long rootKey = EventRows.computeKey(address.toString());
       LongStream keys = LongStream.concat(page.streamViewKeys(), LongStream.of(rootKey));
       return new FormerLinkRead(
-              calls, map, Scope.create(keys, page.listUnreachableSites(map)), rootKey)
+              calls, map, Scope.create(keys, page.listUnreachableSites(map)), address)
           .completeScope()
           .thenApply(scope -> cacheScopes(map, address, scope, page.isTopologyChanging()));
     });

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each second of a meter counts once, and its outages follow it to its present parent. */
@@ -86,6 +87,37 @@ class MovedOutageTest {
     assertThat(fixture.grid.listEvents("substation/S2", "outage_end"))
         .map(RecordedEvent::view)
         .containsExactly("meter/M30", "transformer/T2");
+  }
+
+  /** A region links its transformers, so it is one of their last parents. */
+  @ParameterizedTest
+  @CsvSource({"a, false, false", "a, true, true", "b, true, false"})
+  void aRemovedTransformerCountsInOneRegionAfterItsSubstationMoves(
+      String siteOfT2, boolean hasSmallPartitions, boolean isOneChange) {
+    OutageFixture fixture =
+        new OutageFixture(
+            Stream.of("a", siteOfT2).distinct().toList(),
+            hasSmallPartitions ? SimulatedCluster.SMALL_PARTITIONS : PlacementLimits.DEFAULT,
+            grid -> {
+              grid.placeTransformer("T2", "S1", siteOfT2);
+              grid.placeTransformer("T4", "S4", "a");
+              grid.placeMeter("M40", "T4");
+              grid.placeSubstation("S4", "Q");
+            });
+    interruptSupply(fixture, List.of("M20", "M21", "M22"));
+    OutageFixture.listMeters(2).forEach(fixture.grid::removeMeter);
+    fixture.grid.placeMeter("M22", "T1");
+    if (!isOneChange) {
+      fixture.grid.applyTopology();
+    }
+    fixture.grid.placeSubstation("S1", "Q");
+    fixture.grid.applyTopology();
+    assertThat(countInterruptions(fixture, "", "region/R", "region/Q", "substation/S1"))
+        .containsExactly(3L, 2L, 1L, 3L);
+
+    fixture.grid.placeSubstation("S2", "Q");
+    fixture.grid.applyTopology();
+    assertThat(countInterruptions(fixture, "region/Q")).containsExactly(3L);
   }
 
   @Test

@@ -26,7 +26,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** The editable topology of the region R, and a reader of its events and reports. */
+/** The editable topology of the region R and any others, and a reader of its events and reports. */
 public final class OutageGrid {
   public static final long RATING_VA = 100_000;
 
@@ -35,6 +35,7 @@ public final class OutageGrid {
   private final SimulatedCluster cluster;
   private final Map<String, Placement> placements = new TreeMap<>();
   private final Map<String, String> transformersByMeter = new LinkedHashMap<>();
+  private final Map<String, String> regionsBySubstation = new HashMap<>();
   private final Map<String, Integer> reportIntervalsS = new HashMap<>();
 
   public OutageGrid(SimulatedCluster cluster) {
@@ -44,6 +45,14 @@ public final class OutageGrid {
   /** A transformer exists only while it has meters. */
   public void placeTransformer(String transformer, String substation, String site) {
     placements.put(transformer, new Placement(substation, site));
+  }
+
+  public void placeSubstation(String substation, String region) {
+    regionsBySubstation.put(substation, region);
+  }
+
+  private String getRegion(String transformer) {
+    return regionsBySubstation.getOrDefault(getPlacement(transformer).substation(), "R");
   }
 
   public void placeMeter(String meter, String transformer) {
@@ -78,7 +87,7 @@ public final class OutageGrid {
     return List.of(
         "transformer/" + transformer,
         "substation/" + getPlacement(transformer).substation(),
-        "region/R");
+        "region/" + getRegion(transformer));
   }
 
   private Placement getPlacement(String transformer) {
@@ -92,7 +101,7 @@ public final class OutageGrid {
                 new Transformer(
                     id,
                     getPlacement(id).substation(),
-                    "R",
+                    getRegion(id),
                     getPlacement(id).site(),
                     RATING_VA,
                     listMeters(id),
