@@ -53,6 +53,10 @@ Keeping the marks that a complete listing had confirmed was not built: the desti
 **Limit.** If the former rule's command fails, its state is `unknown` and awaits a dispatcher, and the new rule sheds an overload, as any rule does after `unknown`.
 Only an ancestor's owner clears its mark. By the code, a view still gets two rules if it moves while the former set is outdated, is marked, and moves again while the second ancestor's owner is unreachable.
 
+**Open.** A model found with real processes that renaming the former rule abandons the shed that it keeps: the state awaits a dispatcher, with a warning, and the new rule sheds again.
+`RuleEditor.findRetainedSheds` finds the wildcard by the state's name. No fix was built. It would have to match the renaming exactly as `takeRenamedState` does, or the new name gets a fresh state for a view that it does not cover.
+`aRenamedRuleKeepsTheShedOfAMovedView` is the expected failure.
+
 **Test.** `WildcardRuleTest.aViewThatMovesBetweenTwoRulesIsShedOnce`, `aRuleWithOtherThresholdsContinuesTheShedOfAMovedView`, `rulesWithDifferentWebhooksNeverCoverAMovedViewTogether`,
 `aShedViewThatMovesToARuleWithAnotherWebhookIsShedOnce`, `aViewThatLeavesAnUnreachableAncestorIsShedOnce`, `anInhibitOfEitherRuleCoversAShedViewThatHasMoved`,
 `aViewThatMovesRepeatedlyIsShedOnceAndRestored`, `aViewThatMovesAndReturnsDuringANetworkPartitionIsShedOnce`, `aMovedViewGetsItsNewRuleWhileTheFormerAncestorIsUnreachable` and `bothRulesCoverAViewThatGetsASecondAncestorOfOneType`.

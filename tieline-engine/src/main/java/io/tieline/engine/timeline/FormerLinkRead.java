@@ -117,7 +117,13 @@ final class FormerLinkRead {
     sourceKeys.clear();
     removedSources.clear();
     return calls
-        .callOwners(map, METHOD, views, 0, _ -> new WireWriter().writeList(siblingKeys, WireWriter::writeLong), this::addReply)
+        .callOwners(
+            map,
+            METHOD,
+            views,
+            0,
+            _ -> new WireWriter().writeList(siblingKeys, WireWriter::writeLong),
+            this::addReply)
         .thenCompose(this::findUnusedKeys)
         .thenCompose(unreachableSites -> {
           Scope found = addRemovedViews(presentViews.withUnreachableSites(unreachableSites));
@@ -203,8 +209,8 @@ final class FormerLinkRead {
   }
 
   /**
-   * It compares versions, because the partitions apply one change at different times. A view that
-   * a sibling of the root has linked stays below that, even if another parent has moved to the root.
+   * It compares versions, because the partitions apply one change at different times. A view that a
+   * sibling of the root has linked stays below that, even if another parent has moved to the root.
    */
   private boolean hasIncludedParent(Departure child) {
     Set<Long> keys = parentKeys.getOrDefault(child, Set.of());
@@ -277,11 +283,14 @@ final class FormerLinkRead {
     return result;
   }
 
-  private static void writeLinks(FormerLinks.Snapshot links, Scope scope, Set<Long> siblingKeys, WireWriter reply) {
+  private static void writeLinks(
+      FormerLinks.Snapshot links, Scope scope, Set<Long> siblingKeys, WireWriter reply) {
     reply.writeList(
         links.views().stream()
             .filter(view ->
-                view.removed() || view.parentKeys().stream().anyMatch(key -> namesKey(scope, key) || siblingKeys.contains(key)))
+                view.removed()
+                    || view.parentKeys().stream()
+                        .anyMatch(key -> namesKey(scope, key) || siblingKeys.contains(key)))
             .toList(),
         (writer, view) -> view.write(writer));
     List<Long> keys = new ArrayList<>();

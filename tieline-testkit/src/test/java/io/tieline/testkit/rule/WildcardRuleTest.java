@@ -18,6 +18,7 @@ import io.tieline.engine.rule.book.Rule;
 import io.tieline.engine.rule.book.RuleStatus;
 import io.tieline.engine.rule.book.RuleStatus.Reason;
 import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -226,6 +227,27 @@ class WildcardRuleTest {
     assertThat(fixture.listRules().removedRules()).isEmpty();
     runAtPower(200);
     assertThat(listCommandsOfT3()).containsExactly("SHED a");
+  }
+
+  @Test
+  void aRenamedRuleKeepsTheShedOfAMovedView() {
+    moveShedViewToAnotherWebhook();
+    fixture.name = "renamed";
+    Rule renamed = fixture.createRule(WILDCARD, "load_percent", 130, 70, 700);
+    fixture.name = "a";
+    fixture.below = ActorAddress.parse("substation/S-a");
+    fixture.webhookUrl = "http://receiver";
+    fixture.applyRules(fixture.createRule(WILDCARD, "load_percent", 120, 80, 500), renamed);
+    fixture.runFor(3_000);
+    gateway.powerW = 10;
+    fixture.runFor(3_000);
+
+    KnownIssue.expectFailure(
+        "commands of T3",
+        () ->
+            assertThat(listCommandsOfT3())
+                .as("commands of T3")
+                .containsExactly("SHED b", "RESTORE renamed"));
   }
 
   @Test
