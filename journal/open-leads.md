@@ -30,6 +30,7 @@ From the developers' reading:
 | `data_lost` after two takeovers during a move, with exact counts | Not reproduced. 48 runs moved a meter between sites, destroyed one site 0.15 to 9 s after the start of the move, and a second one 1.5 to 12 s after the first takeover, in both orders. None reported a loss, and the replay made every count exact. Two sites were never lost at once |
 | In a readdressed cluster, `add-node` timed out through the site of an empty disk, and succeeded through another | With one empty disk, a command that named every node succeeded through either site in 12 of 12 runs. With one command per site, the first always timed out, since its standby was unreachable. The second did if its `--url` was in the site that it named: no process then knows both sites' new addresses, so no fix is possible. Naming every node, as the manual asks, ends that wait: `AddressChangeTest.namingEveryNodeJoinsSitesThatRecordedTheirAddressesSeparately` |
 | `take-over-site` commits onto a host whose application lacks an appended field | Reproduced, and kept. The command fails at its timeout, and names the fields. The host's own site keeps serving, and a rolling upgrade starts the partition with all its data: `ApplicationUpgradeTest.aTakeoverOntoNodesWithoutAnAppendedFieldResumesAfterTheirUpgrade`. The former code cannot hold that state, so a refusal would need the same upgrade, and would also keep down the partitions that never activated the field |
+| A merge of conflicting topology changes lets a re-added meter keep its former state, because `ConflictMerger` passes no `replacedActors` | Reproduced, and open; no fix was tried. Site a removed a meter, added it again, moved a transformer to site c, and was taken over from an earlier backup. After a conflicting change and the merge, the meter had its former value and 21 readings in the three runs that added it to its own transformer or to another of site a that stayed there. It had none in two runs in which it ended in site c, and in one without the conflicting change. `ConflictMergeTest.aMeterThatALostChangeAddedAgainStartsEmpty` is an expected failure |
 
 ## From the work on the storm
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.raft.GroupStatus;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
@@ -55,6 +56,23 @@ final class SlowMachineTest {
     grid.cluster.waitUntil(
         "ownership returns", 20 * SECOND, () -> countLedGroups(node) == ledCount);
     assertThat(traffic.getStaleReadCount()).isZero();
+  }
+
+  @Test
+  void ownershipReturnsToANodeThatIsNoLongerSlow() {
+    grid.world.runFor(10 * SECOND);
+    SimulatedNode node = grid.cluster.getNode("site-a-1");
+    long expectedCount = countLedGroups(node);
+    node.getLoop().stallRepeatedly(20 * MS, 40 * MS, 8 * SECOND);
+    grid.world.runFor(8 * SECOND);
+    assertThat(countLedGroups(node)).isZero();
+
+    grid.world.runFor(60 * SECOND);
+
+    assertThat(listSlowNodes()).isEmpty();
+    KnownIssue.expectFailure(
+        "led groups",
+        () -> assertThat(countLedGroups(node)).as("led groups").isEqualTo(expectedCount));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tieline.protocol.event.RecordedEvent;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.testkit.issue.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +18,12 @@ import org.junit.jupiter.api.Test;
 class BacklogOutageTest {
   private final QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
 
-  private void sendReading(long measuredMs, long voltageMv, boolean backfill) {
+  private void sendReading(
+      long timestampMs, boolean hasMeasuredMs, long voltageMv, boolean backfill) {
     EventBuffer events = new EventBuffer(3);
     long[] fields = {0, voltageMv, ActorSchema.NULL};
-    events.addEvent("M0", 0, ActorSchema.NULL, measuredMs, measuredMs, fields, 0);
+    long measuredMs = hasMeasuredMs ? timestampMs : ActorSchema.NULL;
+    events.addEvent("M0", 0, ActorSchema.NULL, timestampMs, measuredMs, fields, 0);
     IngestRequest request =
         new IngestRequest(0, events, "gateway-0", backfill, null, 1_000_000_000);
     CompletableFuture<IngestReply> reply = new CompletableFuture<>();
@@ -28,15 +31,15 @@ class BacklogOutageTest {
     assertThat(fixture.cluster.waitForResult(reply).getResult(0).isAcknowledged()).isTrue();
   }
 
-  @Test
-  void backfillAfterALastGaspEndsTheOutageAtItsMeasuredTime() {
+  /** Returns the {@code outage_end} of an outage of 3,000 ms in a backlog of 30 s. */
+  private RecordedEvent replayOutage(boolean hasMeasuredMs) {
     EventFollower follower =
         new EventFollower(fixture.cluster, "a", EventQuery.ALL.withViewTypes(List.of("meter")));
     fixture.stoppedGateways.set(0);
     long startMs = fixture.getWallClockMs() + 2_000;
     fixture.runForMs(30_000);
-    sendReading(startMs, 0, false);
-    sendReading(startMs + 3_000, 230_000, true);
+    sendReading(startMs, hasMeasuredMs, 0, false);
+    sendReading(startMs + 3_000, hasMeasuredMs, 230_000, true);
     fixture.runForMs(500);
     fixture.stoppedGateways.clear();
     fixture.runForMs(10_000);
@@ -44,6 +47,21 @@ class BacklogOutageTest {
     assertThat(follower.events)
         .extracting(RecordedEvent::type)
         .containsExactly("outage_start", "outage_end");
-    assertThat(follower.events.getLast().value()).containsEntry("duration_ms", 3_000L);
+    return follower.events.getLast();
+  }
+
+  @Test
+  void backfillAfterALastGaspEndsTheOutageAtItsMeasuredTime() {
+    assertThat(replayOutage(true).value()).containsEntry("duration_ms", 3_000L);
+  }
+
+  @Test
+  void backfillWithoutAMeasuredTimeEndsTheOutage() {
+    RecordedEvent outageEnd = replayOutage(false);
+
+    assertThat(outageEnd.value()).containsKey("duration_ms");
+    long durationMs = ((Number) outageEnd.value().getOrDefault("duration_ms", 0L)).longValue();
+    KnownIssue.expectFailure(
+        "duration_ms", () -> assertThat(durationMs).as("duration_ms").isLessThanOrEqualTo(3_000));
   }
 }

@@ -1,5 +1,6 @@
 package io.tieline.testkit.query;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
@@ -14,6 +15,8 @@ import io.tieline.engine.timeline.TimelineService;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.event.EventQuery;
 import io.tieline.protocol.event.RecordedEvent;
+import io.tieline.testkit.issue.KnownIssue;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.events.OutageGrid;
 import io.tieline.testkit.simulation.events.QueuedGateway;
 import java.util.ArrayList;
@@ -148,5 +151,33 @@ class ReadDuringChangeTest {
     assertThat(grid.listEvents("substation/S1", "outage_start"))
         .anyMatch(event -> event.view().equals("meter/M60"))
         .allMatch(event -> follower.gapCount > 0 || follower.events.contains(event));
+  }
+
+  @Test
+  void readsOfAnUnchangedViewAreNotFlaggedWhileTheSiteThatSkippedItIsDown() {
+    fixture.cluster.getNetwork().isolate("b");
+    fixture.grid.placeMeter("M14", "T1");
+    fixture.cluster.waitForResult(fixture.grid.startTopologyChange("a"));
+    fixture.grid.runForMs(2_000);
+    fixture.cluster.listNodes("a").forEach(SimulatedNode::kill);
+    fixture.cluster.getNetwork().heal();
+    fixture.grid.runForMs(15_000);
+
+    Node node = fixture.cluster.listNodes("b").getFirst().getNode();
+    ClusterMap map = requireNonNull(node.getDirectory().getMap());
+    CompletableFuture<QueryPage> reply = new CompletableFuture<>();
+    node.getQueryService()
+        .queryView(
+            map,
+            QueryRequest.VIEW_KEYS,
+            ActorAddress.parse("substation/S2"),
+            reply::complete,
+            failure -> reply.completeExceptionally(new AssertionError(failure.message())));
+    QueryPage page = fixture.cluster.waitForResult(reply);
+
+    assertThat(page.listUnreachableSites(map)).isEmpty();
+    KnownIssue.expectFailure(
+        "topology_changing",
+        () -> assertThat(page.isTopologyChanging()).as("topology_changing").isFalse());
   }
 }

@@ -7,6 +7,7 @@ import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.events.OutageGrid;
 import java.util.HashMap;
@@ -61,17 +62,43 @@ final class ConflictMergeTest {
     assertThat(grid.computeReport("transformer/T1").sustainedCount).isEqualTo(3);
   }
 
+  @Test
+  void aMeterThatALostChangeAddedAgainStartsEmpty() {
+    topology.getGateway("a").stop();
+    fixture.world.runFor(1_000 * MS);
+    assertThat(topology.getSnapshot("c", "meter/M0").getField("reading_count")).isPositive();
+
+    mergeChanges(
+        () -> {
+          topology.draft.transformers[0] = -1;
+          topology.applyDraftFrom("a");
+          topology.draft.transformers[0] = 0;
+          topology.applyDraftFrom("a");
+          applyChange("1c0", "a");
+        },
+        "8a0",
+        "b-1");
+
+    long readingCount = topology.getSnapshot("c", "meter/M0").getField("reading_count");
+    KnownIssue.expectFailure(
+        "reading_count", () -> assertThat(readingCount).as("reading_count").isZero());
+  }
+
   private void checkMerge(String lostChange, String laterChange, String mapNodeName) {
     mergeChanges(lostChange, laterChange, mapNodeName);
     assertThat(topology.checkMergedTopology()).hasSize(24);
   }
 
-  /** The takeover starts with the map of {@code mapNodeName}. */
   private void mergeChanges(String lostChange, String laterChange, String mapNodeName) {
+    mergeChanges(() -> applyChange(lostChange, "a"), laterChange, mapNodeName);
+  }
+
+  /** The takeover starts with the map of {@code mapNodeName}. */
+  private void mergeChanges(Runnable lostChanges, String laterChange, String mapNodeName) {
     topology.checksUpdates = false;
     Backup backup = fixture.writeBackup(new HashMap<>());
     cluster.getNetwork().isolate("b");
-    applyChange(lostChange, "a");
+    lostChanges.run();
     fixture.destroySite("a");
     cluster.getNetwork().heal();
     cluster.getNetwork().isolate("c");

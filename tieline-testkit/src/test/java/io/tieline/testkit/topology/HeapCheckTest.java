@@ -2,6 +2,7 @@ package io.tieline.testkit.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tieline.api.Graph;
 import io.tieline.engine.catalog.operation.MembershipEditor;
@@ -20,6 +21,7 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.ReplicationLimits;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
@@ -175,6 +177,50 @@ final class HeapCheckTest {
 
     assertThatThrownBy(() -> cluster.waitForResult(editor.applyPlan(plan)))
         .hasMessageContaining("would hold 2280 sources and 78");
+  }
+
+  /** At this ratio of meters to heap, the fourth replacement exhausts a real heap of 128 MiB. */
+  @Test
+  void repeatedReplacementsAreRefusedBeforeTombstonesExhaustTheHeap() {
+    int meterCount = 3_250;
+    initializeCluster(meterCount);
+
+    Throwable refusal =
+        catchThrowable(() -> {
+          for (int changeNumber = 1; changeNumber <= 4; changeNumber++) {
+            applyGraph(buildGraph(meterCount, changeNumber * meterCount, 0));
+          }
+        });
+
+    KnownIssue.expectFailure("refusal", () -> assertThat(refusal).as("refusal").isNotNull());
+  }
+
+  /** Node a-1 has 600 transformers, and their substation has 500 more inputs from site b. */
+  @Test
+  void initCountsRemoteInputsLikeApply() {
+    List<Transformer> transformers = new ArrayList<>(createSingleMeterTransformers(600));
+    for (int number = 0; number < 500; number++) {
+      transformers.add(new Transformer("U" + number, "S0", "R0", "b", 0, List.of("N" + number)));
+    }
+    List<String> meterIds = IntStream.range(0, 1_000).mapToObj(number -> "P" + number).toList();
+    transformers.add(new Transformer("V", "S0", "R0", "a", 0, meterIds));
+    Graph graph = GridGraph.build(new Topology(transformers), List.of("a", "b"), Map.of());
+    cluster.addNodes("b", 1);
+    initializeCluster(50);
+    assertThatThrownBy(() -> applyGraph(graph)).hasMessageContaining("node a-1 would hold");
+
+    SimulatedWorld emptyWorld = new SimulatedWorld(1);
+    emptyWorld.setMaxHeapBytes(HEAP_BYTES);
+    SimulatedCluster emptyCluster =
+        new SimulatedCluster(
+            emptyWorld, new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
+    cluster.listSites().forEach(site -> emptyCluster.addNodes(site, 1));
+    Throwable refusal =
+        catchThrowable(() ->
+            emptyCluster.initialize(
+                graph, Map.of(), definition -> definition.withLimits(PlacementLimits.DEFAULT)));
+
+    KnownIssue.expectFailure("refusal", () -> assertThat(refusal).as("refusal").isNotNull());
   }
 
   private static List<Transformer> createSingleMeterTransformers(int count) {
