@@ -557,7 +557,7 @@ final class ReconciliationTest {
   private void loseDraftAndChangeWithoutSiteC(Runnable draftEditor) {
     topology.checksUpdates = false;
     cluster.getNetwork().isolate("b");
-    topology.applyDraftFrom("a");
+    topology.applyDraftBesideRelinking("a");
     fixture.destroySite("a");
     cluster.getNetwork().heal();
     cluster.getNetwork().isolate("c");

@@ -271,6 +271,14 @@ final class TopologyFixture {
     return plan;
   }
 
+  /** Like {@link #applyDraftFrom}, but plans again after a conflict, as the command does. */
+  void applyDraftBesideRelinking(String site) {
+    Graph graph = recordDraft();
+    cluster.waitForResult(
+        createEditor(site)
+            .applyChange(_ -> true, current -> TopologyPlanner.planChange(current, graph)));
+  }
+
   /** Heals the network, and waits as long as P5 allows until the nodes have relinked all views. */
   void healAndWaitForRepair() {
     cluster.getNetwork().heal();
