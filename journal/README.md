@@ -151,6 +151,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Withholding brokers](withholding-brokers.md) | Storing batches at a broker that delivers nothing while a message is unacknowledged |
 | | [The closed-loop check](closed-loop-check.md) | Commands on real processes, with a receiver that switches the load |
 | | [Changed tests](changed-tests-after-the-storm.md) | A second reading of the tests that these fixes changed |
+| The release 0.3.1 | [Changed tests](changed-tests-before-0.3.1.md) | A second reading of the tests that the last fixes changed |
 
 ## Bugs
 
@@ -651,3 +652,9 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [site-unreachable-during-handover](bugs/site-unreachable-during-handover.md): A read of the event log lacks a site during a planned handover
 - [timed-restore-ignores-overdue-meter](bugs/timed-restore-ignores-overdue-meter.md): A timed restore did not wait for an overdue slow meter
 - [unknown-time-stays-with-transformer](bugs/unknown-time-stays-with-transformer.md): A moved meter's unknown time stays with its former transformer (open)
+- [failed-export-truncates-file](bugs/failed-export-truncates-file.md): A failed export truncated the former file
+- [former-release-opens-upgraded-directory](bugs/former-release-opens-upgraded-directory.md): Release 0.3.0 started on upgraded data directories
+- [removed-transformer-in-two-regions](bugs/removed-transformer-in-two-regions.md): A removed transformer counted in two regions
+- [restore-omits-acknowledged-loss](bugs/restore-omits-acknowledged-loss.md): A restore of a 0.3.0 backup did not name an acknowledged loss
+- [takeover-from-backup-revives-rule](bugs/takeover-from-backup-revives-rule.md): A takeover from a backup revived a removed rule
+- [upgrade-changes-carried-fields](bugs/upgrade-changes-carried-fields.md): An upgrade changed energy_wh and the age fields

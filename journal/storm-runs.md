@@ -103,3 +103,25 @@ The host starved a third run of each: 0.3.0 did not end within 170 s, and this v
 ## Before the release
 
 The question: the fixes since b66b0050 add a quota check at every node to each small move, repeat scans during a change, and confirm returning meters' feeds sooner. On 120 servers, is the storm still exact, and what do they cost or gain?
+
+Runs 13 to 15 used e763bc70, and the method above. The cluster took 87 core-hours.
+
+| | Run 13 | Run 14 | Run 15 |
+|---|---|---|---|
+| Every check is exact | Yes | Yes | Yes |
+| Lag p50; p99, ms | 139; 437 | 141; 493 | 144; 807 |
+| Stale reads; those of regions | 295; 0 | 2,754; 682 | 241,189; 214,155 |
+| Longest stale region, s | 0 | 0.1 | 2.1 |
+| Slowest acknowledgement, s | 2.0 | 3.0 | 4.8 |
+| Refused readings | 6,000 | 7,000 | 28,000 |
+| Topology changes: the median; the longest, s | 1.5; 2.8 | 1.5; 3.0 | 1.7; 4.8 |
+| Commands after their hold: p50; p90; p99; the latest, s | 2.0; 2.2; 2.4; 6.4 | 2.0; 2.2; 2.7; 7.1 | 2.0; 2.2; 3.0; 8.5 |
+| Cold start, s | 7 | 7 | 37 |
+
+In run 14, the median server and the one at the 90th percentile computed for 0.45 and 0.58 cores, sent for 0.40 and 0.48, waited for the disk for 0.04 and 0.06, and were idle for 1.02 and 1.27.
+Their event loops waited for a core for 0.10 and 0.16, and the hosts withheld 0.04 and 0.19, about half as much as in run 7.
+
+So the added checks show no cost, and the better runs may owe as much to quieter hosts as to the fixes. The servers' files of run 15 were not collected, so its stalls are not traced.
+The latest commands have not improved: [a slow move restarts their hold](bugs/returning-meters-starve-feed.md).
+
+`bench crash --nodes-per-site 5 --rate 2500000 --sequences mixed` then had no stale read in three runs of fd19e1b2 on a quiet host, and 0.3.0 had some in two of three. So it has not regressed.
