@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tieline</groupId>
   <artifactId>tieline-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.3.1</version>
   <packaging>pom</packaging>
   <description>A streaming actor graph whose remote views stay coherent while the network splits</description>
 

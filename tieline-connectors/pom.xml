@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tieline</groupId>
     <artifactId>tieline-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>tieline-connectors</artifactId>
   <description>Sources that copy events from Kafka and MQTT, and sinks for Kafka and OPC UA</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tieline</groupId>
     <artifactId>tieline-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>tieline-protocol</artifactId>
   <description>Schemas, the cluster map, ingest routing and links, without I/O</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tieline</groupId>
     <artifactId>tieline-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>tieline-testkit</artifactId>
   <description>The simulator, the verifier and the benchmarks</description>
