@@ -32,6 +32,20 @@ From the developers' reading:
 | `take-over-site` commits onto a host whose application lacks an appended field | Reproduced, and kept. The command fails at its timeout, and names the fields. The host's own site keeps serving, and a rolling upgrade starts the partition with all its data: `ApplicationUpgradeTest.aTakeoverOntoNodesWithoutAnAppendedFieldResumesAfterTheirUpgrade`. The former code cannot hold that state, so a refusal would need the same upgrade, and would also keep down the partitions that never activated the field |
 | A merge of conflicting topology changes lets a re-added meter keep its former state, because `ConflictMerger` passes no `replacedActors` | Reproduced, and open; no fix was tried. Site a removed a meter, added it again, moved a transformer to site c, and was taken over from an earlier backup. After a conflicting change and the merge, the meter had its former value and 21 readings in the three runs that added it to its own transformer or to another of site a that stayed there. It had none in two runs in which it ended in site c, and in one without the conflicting change. `ConflictMergeTest.aMeterThatALostChangeAddedAgainStartsEmpty` is an expected failure |
 
+## Checked with real processes
+
+`MessageSink.advanceFeed` confirms the feed past backfill that has stalled for 6 s, on the assumption that its meters are silent by then. A slow meter is not. Reproduced, and open; no fix was tried.
+
+A `MessageSink` with the default timeout wrote 5 W for each of two meters, and the cluster's `silent_after_ms` was raised to 600 s to stand for a long report interval.
+Their site's only node was paused, and the sink wrote a backlog of about 200,000 readings of one meter, followed by 9,000 W of the other.
+
+| Pause after the backlog | Runs | The transformer after the pause |
+|---|---|---|
+| 8 s | 2 | For 1.0 s it was degraded, not stale, with the former 5 W live. Only the other meter's value was held |
+| 2 s | 2 | Stale until the 9,000 W had arrived |
+
+There is no test, because the result depends on a race between the feed and the backfill, and the sink needs real processes.
+
 ## From the work on the storm
 
 - On a machine with a load average near 100, one `bench steady` still had unacknowledged readings 120 s after its load had ended. Three runs on idle cores were correct.
