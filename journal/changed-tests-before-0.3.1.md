@@ -1,6 +1,6 @@
 # Tests changed before 0.3.1
 
-**Problem.** The fixes from fd19e1b2 to 8258f4d1 changed existing tests, fixtures, workloads and oracles. A model that wrote none of them compared each with the former version.
+**Problem.** The fixes from fd19e1b2 to ed12dee9 changed existing tests, fixtures, workloads and oracles. A model that wrote none of them compared each with the former version.
 
 No test was disabled, and no passing test became an expected failure.
 
@@ -23,9 +23,10 @@ No test was disabled, and no passing test became an expected failure.
 | `IngestFilesTest`, `MoveQuotaTest`, `WildcardRuleTest`, `MovedOutageTest`, `SparseMeterOutageTest` | One expected failure in each must pass | The same inputs, and the same or more assertions |
 | `EventWorkload`, `OutageOracle` | They remove meters, use ids again, and check a second time | The first check is unchanged |
 | `TopologyChanges`, `TriggeredFaultSimulation`, `RetentionWorkload` | The operator repeats a lost change, holds a lease during a copy, and waits for all owners | As the commands do. No check changed |
+| `ReconciliationTest.loseDraftAndChangeWithoutSiteC` | Its first change is planned again after a conflict, instead of attempted once | As `topology apply` does. The change must still succeed, and the faults and assertions are the same |
 | `AreaDispatcher` | Some seeds have two webhooks | The same oracle |
 | `MessageSinkTest` | One test also checks a crash during a deferral | The former assertions remain |
-| `KafkaLagMonitorTest`, `KafkaSourceTest`, `ConflictMergeTest`, `HeapCheckTest`, `TombstoneTest`, `OwnRestoreTest`, `RuleFixture`, `OutageGrid` | Signatures, extracted methods and parameters | The same values and defaults |
+| `KafkaLagMonitorTest`, `KafkaSourceTest`, `ConflictMergeTest`, `HeapCheckTest`, `TombstoneTest`, `OwnRestoreTest`, `BacklogOutageTest`, `RuleFixture`, `OutageGrid`, `ScriptedPartition` | Signatures, extracted methods and parameters | The same values and defaults |
 | `isolate` | The namespace gets an address | It removes a warning |
 
 ## Planted bugs
