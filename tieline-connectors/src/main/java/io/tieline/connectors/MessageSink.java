@@ -58,7 +58,7 @@ public final class MessageSink implements AutoCloseable {
 
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
-  private static final Duration ZERO_RESULT_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration ZERO_WAIT_BUDGET = Duration.ofMillis(500);
   private static final long PROOF_INTERVAL_MS = 100;
   private static final long REPORT_DELAY_MS = 500;
 
@@ -94,7 +94,7 @@ public final class MessageSink implements AutoCloseable {
               1,
               Integer.MAX_VALUE));
   private final UnansweredZeros unansweredZeros =
-      new UnansweredZeros(ZERO_RESULT_TIMEOUT.toNanos());
+      new UnansweredZeros(ZERO_WAIT_BUDGET.toNanos());
   private final AtomicLong pendingBacklogCount = new AtomicLong();
 
   /** When an event of a backlog was last written or answered. */

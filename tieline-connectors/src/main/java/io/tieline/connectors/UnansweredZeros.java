@@ -9,20 +9,25 @@ import java.util.concurrent.TimeUnit;
  * zero is not shown, so it would start no outage. Thread-safe.
  */
 final class UnansweredZeros {
-  private final long timeoutNs;
+  /** The budget grows by the elapsed time over this, so waits take at most 5% of a long backlog. */
+  private static final int REFILL_DIVISOR = 20;
+
+  private final long maxBudgetNs;
 
   /** By source id: the number of its last zero without a result. */
   private final Map<String, Long> numbersById = new ConcurrentHashMap<>();
 
-  /** Set until every zero has a result, so that an unreachable site causes only one timeout. */
-  private boolean timedOut;
+  /** Shared by all waits, because they block the only reading thread. Negative after an overrun. */
+  private long budgetNs;
 
-  UnansweredZeros(long timeoutNs) {
-    this.timeoutNs = timeoutNs;
+  private long refillTimeNs = System.nanoTime();
+
+  UnansweredZeros(long maxBudgetNs) {
+    this.maxBudgetNs = maxBudgetNs;
+    budgetNs = maxBudgetNs;
   }
 
-  synchronized void addZero(String id, long eventNumber) {
-    timedOut &= !numbersById.isEmpty();
+  void addZero(String id, long eventNumber) {
     numbersById.put(id, eventNumber);
   }
 
@@ -34,18 +39,21 @@ final class UnansweredZeros {
     }
   }
 
-  /** Waits until the last zero of {@code id} has a result, or for the timeout. */
+  /** Waits until the last zero of {@code id} has a result, or the budget is spent. */
   void waitForResult(String id) throws InterruptedException {
-    if (numbersById.isEmpty()) {
+    if (!numbersById.containsKey(id)) {
       return;
     }
     synchronized (this) {
-      long deadlineNs = System.nanoTime() + timeoutNs;
-      while (!timedOut && numbersById.containsKey(id)) {
-        long remainingNs = deadlineNs - System.nanoTime();
-        timedOut = remainingNs <= 0;
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNs);
+      long nowNs = System.nanoTime();
+      budgetNs = Math.min(maxBudgetNs, budgetNs + (nowNs - refillTimeNs) / REFILL_DIVISOR);
+      long deadlineNs = nowNs + budgetNs;
+      while (deadlineNs - nowNs > 0 && numbersById.containsKey(id)) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - nowNs);
+        nowNs = System.nanoTime();
       }
+      budgetNs = deadlineNs - nowNs;
+      refillTimeNs = nowNs;
     }
   }
 }

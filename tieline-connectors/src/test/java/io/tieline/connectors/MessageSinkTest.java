@@ -2,6 +2,7 @@ package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.client.EventWriter;
@@ -9,15 +10,19 @@ import io.tieline.client.View;
 import io.tieline.formats.EventFormat;
 import io.tieline.protocol.ingest.SourceReport.Warning;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class MessageSinkTest extends ClusterTestBase {
+  private static final Duration PROOF_TIMEOUT = Duration.ofSeconds(3);
+
   private static void writeMessage(MessageSink sink, MessageAge age, String text) throws Exception {
     startMessage(sink, age, text).get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
@@ -44,22 +49,42 @@ class MessageSinkTest extends ClusterTestBase {
     waitUntil(() -> assertThat(getTransformer().getField("unreachable_meter_count")).isEqualTo(1));
   }
 
-  @Test
-  void aLastGaspOfASkippedBacklogDoesNotReachAReaddedMeter() throws Exception {
+  /**
+   * Returns a sink that holds last gasps of M1 and M2 with a proof. A proof has one request, which
+   * may fail, so each attempt needs a new sink.
+   */
+  private MessageSink createSinkWithSkippedZeros(Delivery delivery, Runnable completionTask)
+      throws Exception {
     String reading =
         "{\"meter_id\":\"%s\",\"timestamp_ms\":1,\"sequence\":1,\"power_w\":0,\"voltage_mv\":0}";
-    try (MessageSink sink = createSink(EventFormat.JSON, "broker")) {
-      CompletableFuture<Boolean> answered = new CompletableFuture<>();
-      sink.startSkippedBacklog(() -> answered.complete(true));
-      Delivery delivery = Delivery.forSkippedMessages(() -> {}, id -> {});
-      String text = "[" + reading.formatted("M1") + "," + reading.formatted("M2") + "]";
+    String text = "[" + reading.formatted("M1") + "," + reading.formatted("M2") + "]";
+    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    while (true) {
+      MessageSink sink = createSink(EventFormat.JSON, "broker");
+      sink.startSkippedBacklog(completionTask);
       sink.writeMessage(
           text.getBytes(StandardCharsets.UTF_8),
           new byte[0],
           MessageAge.SKIPPED,
           delivery,
           () -> "");
-      waitUntil(() -> assertThat(delivery.proof.mayPrecede(Long.MAX_VALUE)).isTrue());
+      try {
+        await().atMost(PROOF_TIMEOUT).until(() -> delivery.proof.mayPrecede(Long.MAX_VALUE));
+        return sink;
+      } catch (ConditionTimeoutException exception) {
+        sink.close();
+        if (System.nanoTime() - deadlineNs > 0) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLastGaspOfASkippedBacklogDoesNotReachAReaddedMeter() throws Exception {
+    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    Delivery delivery = Delivery.forSkippedMessages(() -> {}, id -> {});
+    try (MessageSink sink = createSinkWithSkippedZeros(delivery, () -> answered.complete(true))) {
       byte[] deferredBatch = encodeDeferredBatch(sink, delivery.proof);
       applyMeters("M1");
       applyMeters("M1", "M2");

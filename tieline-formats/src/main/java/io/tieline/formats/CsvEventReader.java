@@ -1,5 +1,6 @@
 package io.tieline.formats;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.csv.CsvException;
 import io.tieline.csv.CsvTable;
@@ -97,7 +98,9 @@ final class CsvEventReader extends EventReader {
    */
   private void checkGenerationColumn() {
     int columnIndex = columnIndexes[GENERATION];
-    if (!isMessage && table.hasColumn(columnIndex) && !table.hasColumn(columnIndexes[SEQUENCE])) {
+    if (!isMessage
+        && getGeneration() != ActorSchema.NULL
+        && !table.hasColumn(columnIndexes[SEQUENCE])) {
       String column = table.getHeaderText(columnIndex).strip();
       if (!column.equals(valueNames.get(GENERATION))) {
         rejectEvent(

@@ -98,6 +98,8 @@ class EventReaderTest {
     String table = "ID,Timestamp (ms),Level,%s\na,7,1,3000%s\n";
     assertThat(readEvents(EventFormat.CSV, table.formatted("Generation", "")).getFirst())
         .contains("'Generation' may be the device's counter");
+    assertThat(readEvents(EventFormat.CSV, table.formatted("Generation", "").replace("3000", "")))
+        .containsExactly("a[-, -, 7, 1, -]");
     assertThat(readEvents(EventFormat.CSV, table.formatted(" generation", "")))
         .containsExactly("a[3000, -, 7, 1, -]");
     assertThat(readEvents(EventFormat.CSV, table.formatted("Generation,Sequence", ",2")))
