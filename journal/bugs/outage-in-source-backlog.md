@@ -11,9 +11,13 @@ Only then is its time trusted, and the silence after it starts no second outage.
 **Rejected by reading.** Sending such a last gasp as backfill removes the race, but logs none of these outages. Sending its successor as current could make an old value live.
 A queue per meter does not block, but has no bound while a site is unreachable.
 
-**Cost.** A backlog pauses for one round trip to the owner before a last gasp's successor. A site that does not answer pauses it once for 0.5 s.
+**Cost.** A backlog pauses for one round trip to the owner before a last gasp's successor. All pauses share a budget of 0.5 s, which refills at 5% of the time between them.
 
-**Not covered.** After that timeout the race remains until every last gasp has a result. Without `measured_ms` the outage is still too long, with `unknown_ms` for that time.
+**The first fix stalled the source.** It limited each wait, but not their sum. Another tester's backlog had a last gasp and then a reading for each of 5,000 meters, so each meter cost one commit.
+An unrelated view was still stale after 45 s, against 9.3 s before the fix. With the budget it was fresh after 9.4 s, in one run.
+
+**Not covered.** While the budget is spent, the race remains, so such a backlog or an unreachable site can leave outages out of the log.
+Without `measured_ms` the outage is still too long, with `unknown_ms` for that time.
 A meter's second last gasp can overtake the readings before it, which joins two outages.
 
-**Tests.** `BacklogOutageTest` and `UnansweredZerosTest`. With Kafka, two runs of the tester's case each logged 20 of 20 outages, of 3,007 and 3,008 ms.
+**Tests.** `BacklogOutageTest` and `UnansweredZerosTest`. With Kafka, two runs of the tester's case each logged 20 of 20 outages, of 3,022 and 3,005 ms.

@@ -93,8 +93,7 @@ public final class MessageSink implements AutoCloseable {
               Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REFUSED_EVENT,
               1,
               Integer.MAX_VALUE));
-  private final UnansweredZeros unansweredZeros =
-      new UnansweredZeros(ZERO_WAIT_BUDGET.toNanos());
+  private final UnansweredZeros unansweredZeros = new UnansweredZeros(ZERO_WAIT_BUDGET.toNanos());
   private final AtomicLong pendingBacklogCount = new AtomicLong();
 
   /** When an event of a backlog was last written or answered. */
