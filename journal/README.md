@@ -658,3 +658,4 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [restore-omits-acknowledged-loss](bugs/restore-omits-acknowledged-loss.md): A restore of a 0.3.0 backup did not name an acknowledged loss
 - [takeover-from-backup-revives-rule](bugs/takeover-from-backup-revives-rule.md): A takeover from a backup revived a removed rule
 - [upgrade-changes-carried-fields](bugs/upgrade-changes-carried-fields.md): An upgrade changed energy_wh and the age fields
+- [test-waited-for-a-failed-proof](bugs/test-waited-for-a-failed-proof.md): A test waited for a proof whose only request had failed

@@ -64,4 +64,14 @@ Seen once, or read in the code:
 - One restarted gateway was slow to adopt a moved meter.
 - With kills and a split, 99 meters had an extra outage, and a follower got `gap` three times after two kills. The writer of that run had blocked for over 6 s. A meter that was added again kept its old events below its former region.
 - With HiveMQ, a PUBACK that arrives while no delivered batch is unacknowledged may never be evaluated again.
-- No tester ran physically full disks, sustained overload, sources over TLS, or the quota and heap refusals of these fixes on real processes.
+
+## From the testers of 0.3.1
+
+- Followers got `gap` six to eight times during graceful rolling restarts, although they missed no event. fd19e1b2 does that too.
+- During a move beside a `cluster set`, a new reading can count as `duplicate_count` in its reply. It is stored and counted once.
+- An isolated site that was rolled back logs outages of meters that have left it, and one of them never ended.
+- By reading: a view gets two rules if it moves while its first ancestor's set is outdated, and again while the second one's owner is unreachable.
+- By reading: if no archive shows a lost move, `topology apply` ends the outages of the duplicates, and their earlier events no longer follow the move.
+- A paused node's process disappeared once, in a run with HiveMQ on an experimental build.
+- A merge does not discard the state of a meter that a lost change has added again. Passing it as a replaced actor would also discard the readings that the surviving history has acknowledged since, so that was not built.
+- No tester ran the limits on exports and imports, a drain's heap check, or overload with a heap of 1 GiB or more.
