@@ -2,8 +2,10 @@ package io.tieline.testkit.topology;
 
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tieline.engine.history.ReadingHistory;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.moves.MovingGrid;
 import io.tieline.testkit.simulation.moves.ReadingLedger;
 import org.junit.jupiter.api.Tag;
@@ -84,6 +86,27 @@ final class RepeatedMoveTest {
     fixture.moveMeters(0);
 
     ledger.checkMeters(Long.MAX_VALUE);
+  }
+
+  /** The segment with the arrival in site b expires within the period that a move includes. */
+  @Test
+  void aTakeoverAfterAnExpiredArrivalSavesNoExpiredResend() {
+    grid.setRetentionMs(20_000);
+    ledger.sendCurrentReading("M0");
+    fixture.runForSeconds(70);
+    fixture.moveMeters(2);
+    ledger.sendCurrentReading("M0");
+    fixture.runForSeconds(26);
+    grid.limitImportSteps(0);
+    fixture.moveMeters(4);
+
+    fixture.takeOverSite("b");
+    grid.resumeImports();
+    fixture.runForSeconds(3);
+
+    KnownIssue.expectFailure(
+        "SAVED_TWICE",
+        () -> assertThatCode(() -> ledger.checkMeters(20_000)).doesNotThrowAnyException());
   }
 
   private void waitForExpiry() {
