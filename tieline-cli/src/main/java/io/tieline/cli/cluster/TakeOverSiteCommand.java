@@ -147,7 +147,8 @@ final class TakeOverSiteCommand extends SessionSubcommand {
             + " on again, as backfill, and apply the rules again.");
     if (backupDirectory != null) {
       lines.add(
-          "Its armed rules of single views send no command until you run 'tieline rules apply'.");
+          "The backup's armed rules of single views send no command until you run 'tieline rules apply'."
+              + " A view that moved to the site after the backup has the rules that it had at the move, and those are not suspended.");
     }
     if (!result.missingHistory().isEmpty()) {
       lines.add(

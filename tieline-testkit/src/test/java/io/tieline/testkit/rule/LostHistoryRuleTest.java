@@ -13,6 +13,7 @@ import io.tieline.engine.standby.operation.BackupWriter;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.MemoryStorage;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -86,11 +87,7 @@ final class LostHistoryRuleTest {
   void aRuleFromATakeoversBackupSendsNothingUntilItIsApplied(String view, boolean removesRule) {
     Gateway gateway = fixture.startGateway(30, 40, 10, "");
     fixture.applyPowerRule(view, 0);
-    MemoryStorage storage = new MemoryStorage(new HashMap<>());
-    Backup backup =
-        cluster.waitForResult(
-            new BackupWriter(cluster.createAdminClient("a"), cluster.getNewestMap("a"), storage)
-                .writeBackup());
+    Backup backup = writeBackup();
     if (removesRule) {
       fixture.applyRules();
     }
@@ -110,6 +107,73 @@ final class LostHistoryRuleTest {
     fixture.applyPowerRule(VIEW, 0);
     fixture.runFor(3_000);
     assertThat(fixture.listActions()).containsExactly(Action.SHED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOperatorRestoresTheShedOfARuleThatIsDisarmedAfterATakeoverFromABackup(boolean removesRule) {
+    Gateway gateway = fixture.startGateway(30, 40, 200, "");
+    fixture.applyPowerRule(VIEW, 500);
+    fixture.waitForCommand();
+    fixture.runFor(1_000);
+    takeOverFromBackup(writeBackup());
+    gateway.powerW = 10;
+    if (removesRule) {
+      fixture.applyRules();
+    } else {
+      fixture.armed = false;
+      fixture.applyPowerRule(VIEW, 500);
+    }
+    fixture.runFor(15_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+
+    cluster.waitForResult(
+        new RuleOperations(cluster.createAdminClient("a"), cluster.getNewestMap("b"))
+            .decideAction(new OperatorRequest("rule", null, "alice", "repaired"), Action.RESTORE, true));
+    fixture.runFor(1_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRemovedRuleOfAViewThatMovedAfterTheBackupSendsNothing(boolean inhibitsRules) {
+    Gateway gateway = fixture.startGateway(20, 30, 10, "");
+    fixture.applyPowerRule("transformer/T2", 500);
+    Backup backup = writeBackup();
+    fixture.sites[2] = "b";
+    cluster.waitForResult(fixture.startTopologyChange());
+    fixture.applyRules();
+    fixture.runFor(10_000);
+    gateway.powerW = 200;
+    if (inhibitsRules) {
+      cluster.listNodes("b").forEach(SimulatedNode::kill);
+      cluster.waitForResult(
+          fixture.createOperations("a").inhibitRules(new OperatorRequest("", null, "alice", "takeover")));
+    }
+    takeOverFromBackup(backup);
+    fixture.runFor(15_000);
+    Runnable assertion = () -> assertThat(fixture.listActions()).as("commands of the removed rule").isEmpty();
+    if (inhibitsRules) {
+      assertion.run();
+    } else {
+      KnownIssue.expectFailure("commands of the removed rule", assertion);
+    }
+  }
+
+  private Backup writeBackup() {
+    MemoryStorage storage = new MemoryStorage(new HashMap<>());
+    return cluster.waitForResult(
+        new BackupWriter(cluster.createAdminClient("a"), cluster.getNewestMap("a"), storage)
+            .writeBackup());
+  }
+
+  private void takeOverFromBackup(Backup backup) {
+    cluster.listNodes("b").forEach(SimulatedNode::kill);
+    fixture.runFor(15_000);
+    cluster.waitForResult(
+        new SiteTakeover(cluster.createAdminClient("a"), cluster.getNewestMap("a"), "b", backup)
+            .takeOverSite());
+    fixture.mapSite = "b";
   }
 
   @Test

@@ -117,7 +117,7 @@ public final class PossibleLosses {
     Stream.concat(
             book.getRules().stream(),
             book.arrivals.values().stream().map(arrival -> arrival.state()))
-        .filter(state -> !state.wildcard && !state.isDisarmed())
+        .filter(state -> !state.wildcard && !state.isDisarmed() && !state.isSuspended(runningClusterId))
         .forEach(state -> state.clusterId = ~runningClusterId);
   }
 

@@ -540,6 +540,8 @@ public final class RuleEditor {
         deferredRules.add(state.rule);
       } else if (!retainState(state, book.findPendingCommand(state))) {
         book.rules.remove(state.getKey());
+      } else {
+        state.endTakeoverSuspension(edit.clusterId());
       }
     }
     return deferredRules;
@@ -624,6 +626,7 @@ public final class RuleEditor {
     }
     // A webhook from a backup stays suspended until an operator applies it in this cluster.
     state.clusterId = state.formerRule == null ? clusterId : state.clusterId;
+    state.endTakeoverSuspension(clusterId);
     state.startRevision(index);
     return state;
   }

@@ -260,6 +260,16 @@ public final class RuleState {
   }
 
   /**
+   * Reverts {@link PossibleLosses#suspendRules} if the rule is disarmed, and so sends only what an
+   * operator requests. A rule from another cluster stays suspended.
+   */
+  void endTakeoverSuspension(long runningClusterId) {
+    if (isDisarmed() && clusterId == ~runningClusterId) {
+      clusterId = runningClusterId;
+    }
+  }
+
+  /**
    * Returns whether the standing shed may have lowered the load of an energized source. One of
    * formats 1 to 3 had no {@link Rule#shedEffectMs}, and so has no effect on such a source.
    */
