@@ -12,4 +12,7 @@ Following only the substation would suit the hierarchy better, but was not built
 
 **Cost.** The request lists the other regions, and the reply has the departures from them. Not timed.
 
-**Test.** `MovedOutageTest.aRemovedTransformerCountsInOneRegionAfterItsSubstationMoves`.
+**Left.** If the removal leaves the substation wholly in another site, the interruptions count in two `region_local` views, which are of two regions once the substation moves.
+By the code, the transformer's site keeps its direct link, the other site now links the substation, and `listSiblingKeys` finds no siblings for a local view. `region` and `region_global` are right.
+
+**Test.** `MovedOutageTest.aRemovedTransformerCountsInOneRegionAfterItsSubstationMoves`, and the expected failure `aRemovedTransformerCountsInOneLocalView`.

@@ -121,6 +121,27 @@ class MovedOutageTest {
   }
 
   @Test
+  void aRemovedTransformerCountsInOneLocalView() {
+    OutageFixture fixture =
+        new OutageFixture(
+            List.of("a", "b"),
+            PlacementLimits.DEFAULT,
+            grid -> {
+              grid.placeTransformer("T2", "S1", "b");
+              grid.placeTransformer("T4", "S4", "b");
+              grid.placeMeter("M40", "T4");
+            });
+    interruptSupply(fixture, List.of("M20", "M21"));
+    OutageFixture.listMeters(2).forEach(fixture.grid::removeMeter);
+    fixture.grid.applyTopology();
+    assertThat(countInterruptions(fixture, "region/R", "region_local/R@b")).containsExactly(2L, 2L);
+    List<Long> counts = countInterruptions(fixture, "region_local/R@a");
+    KnownIssue.expectFailure(
+        "interruptions in site a",
+        () -> assertThat(counts).as("interruptions in site a").containsExactly(0L));
+  }
+
+  @Test
   void aSubstationThatIsAddedAgainKeepsItsRemovedTransformersInTheRegion() {
     OutageFixture fixture = createFixture(false);
     interruptSupply(fixture, List.of("M30"));

@@ -111,7 +111,8 @@ final class LostHistoryRuleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anOperatorRestoresTheShedOfARuleThatIsDisarmedAfterATakeoverFromABackup(boolean removesRule) {
+  void anOperatorRestoresTheShedOfARuleThatIsDisarmedAfterATakeoverFromABackup(
+      boolean removesRule) {
     Gateway gateway = fixture.startGateway(30, 40, 200, "");
     fixture.applyPowerRule(VIEW, 500);
     fixture.waitForCommand();
@@ -129,7 +130,8 @@ final class LostHistoryRuleTest {
 
     cluster.waitForResult(
         new RuleOperations(cluster.createAdminClient("a"), cluster.getNewestMap("b"))
-            .decideAction(new OperatorRequest("rule", null, "alice", "repaired"), Action.RESTORE, true));
+            .decideAction(
+                new OperatorRequest("rule", null, "alice", "repaired"), Action.RESTORE, true));
     fixture.runFor(1_000);
     assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE);
   }
@@ -148,11 +150,14 @@ final class LostHistoryRuleTest {
     if (inhibitsRules) {
       cluster.listNodes("b").forEach(SimulatedNode::kill);
       cluster.waitForResult(
-          fixture.createOperations("a").inhibitRules(new OperatorRequest("", null, "alice", "takeover")));
+          fixture
+              .createOperations("a")
+              .inhibitRules(new OperatorRequest("", null, "alice", "takeover")));
     }
     takeOverFromBackup(backup);
     fixture.runFor(15_000);
-    Runnable assertion = () -> assertThat(fixture.listActions()).as("commands of the removed rule").isEmpty();
+    Runnable assertion =
+        () -> assertThat(fixture.listActions()).as("commands of the removed rule").isEmpty();
     if (inhibitsRules) {
       assertion.run();
     } else {

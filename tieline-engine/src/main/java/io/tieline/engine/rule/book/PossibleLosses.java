@@ -117,7 +117,8 @@ public final class PossibleLosses {
     Stream.concat(
             book.getRules().stream(),
             book.arrivals.values().stream().map(arrival -> arrival.state()))
-        .filter(state -> !state.wildcard && !state.isDisarmed() && !state.isSuspended(runningClusterId))
+        .filter(
+            state -> !state.wildcard && !state.isDisarmed() && !state.isSuspended(runningClusterId))
         .forEach(state -> state.clusterId = ~runningClusterId);
   }
 
