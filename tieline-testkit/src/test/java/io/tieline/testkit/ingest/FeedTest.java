@@ -14,6 +14,7 @@ import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.ingest.RouterOptions;
 import io.tieline.runtime.Role;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import java.util.ArrayList;
@@ -272,6 +273,33 @@ class FeedTest {
     cluster.hasOnlyLaggingReplica = true;
 
     assertThatLocalPartitionWaitsForMovedSource(gateway, moveSourceToLocalPartition());
+  }
+
+  /** The former owner's refusals take a round trip, in which later events reach the new owner. */
+  @Test
+  void anEventOnItsFormerRouteHoldsBackTheNewPartitionAfterALaterOneIsSaved() {
+    cluster.crossSiteConditions = PathConditions.withDelay(150 * MS);
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(2_000, "a1", "b2");
+    remote.movedHandles.add(2L);
+    long moveNs = moveSourceToLocalPartition();
+    List<ScriptedGateway.Write> unansweredWrites = new ArrayList<>();
+    local.confirmationListener =
+        token ->
+            gateway
+                .streamWrites("b2")
+                .filter(write ->
+                    write.createdNs >= moveNs && write.createdNs < token && write.result == null)
+                .forEach(unansweredWrites::add);
+    gateway.writeFor(2_000, "a1", "b2");
+    assertThat(local.getFeedAgeMs()).isLessThan(300);
+
+    KnownIssue.expectFailure(
+        "unanswered events",
+        () ->
+            assertThat(unansweredWrites.size())
+                .as("unanswered events before a confirmed token")
+                .isZero());
   }
 
   @Test
