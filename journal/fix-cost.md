@@ -22,3 +22,15 @@
 Its processors waited 1,221 s for their host, against 5 and 94 s in the others.
 
 The steady load's medians differ by less than the runs do. The fixes were measured together, not one by one, and the capacity and the storm were not run. Each bug's page has its cost in availability, mostly by reasoning.
+
+## Capacity before the release
+
+`bench capacity --sites 1 --warm-up-seconds 20 --seconds 12` ran in two alternating series on an otherwise idle machine, in millions of readings/s.
+
+| Series | 0.3.0 | The candidate |
+|---|---|---|
+| cb520dba, stopped after 200 s | 4.7, 8.0, 6.4 | 7.1, and two runs without a result or output |
+| ed12dee9, stopped after 300 s | 3.0, 5.0 (incorrect: 53 expired resends), 7.0 | Stopped in its check at 3.7; 5.7; 5.4 |
+
+The long runs are searches, not hangs: a step of 3 s passes at a rate that a window of 12 s does not sustain, and each failed window lowers the rate by only 7%.
+The candidate had all three timeouts, and more stale reads near its limit, so a smaller margin under overload is possible. Up to 6.1M readings/s, the steps of both had about the same lag and CPU.
