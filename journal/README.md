@@ -659,3 +659,5 @@ Each page has the finder, the symptom, the cause, the attempts and the test. The
 - [takeover-from-backup-revives-rule](bugs/takeover-from-backup-revives-rule.md): A takeover from a backup revived a removed rule
 - [upgrade-changes-carried-fields](bugs/upgrade-changes-carried-fields.md): An upgrade changed energy_wh and the age fields
 - [test-waited-for-a-failed-proof](bugs/test-waited-for-a-failed-proof.md): A test waited for a proof whose only request had failed
+- [release-seeds-readings](bugs/release-seeds-readings.md): Seeds of readings, history and moves that fail on the release candidate
+- [release-seeds-views](bugs/release-seeds-views.md): Seeds of the last sweep before 0.3.1: views and rules
