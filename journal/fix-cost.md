@@ -34,3 +34,14 @@ The steady load's medians differ by less than the runs do. The fixes were measur
 
 The long runs are searches, not hangs: a step of 3 s passes at a rate that a window of 12 s does not sustain, and each failed window lowers the rate by only 7%.
 The candidate had all three timeouts, and more stale reads near its limit, so a smaller margin under overload is possible. Up to 6.1M readings/s, the steps of both had about the same lag and CPU.
+
+## The release against 0.3.0
+
+[Performance](../docs/performance.md) has three alternating runs of `steady` and `site-loss` on 5ae5e38b. The ranges of these figures do not overlap, and the causes were not examined:
+
+| Median | 0.3.0 | 5ae5e38b |
+|---|---|---|
+| `ack_p99_ms` | 19.8 | 21.8 |
+| The return of a lost site; its longest stale region, s | 7.7; 1.8 | 9.4; 2.3 |
+| A backup, MB | 55 | 60 |
+| Longest stale region in a planned move, s | 0.96 | 0.24 |
