@@ -151,7 +151,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Withholding brokers](withholding-brokers.md) | Storing batches at a broker that delivers nothing while a message is unacknowledged |
 | | [The closed-loop check](closed-loop-check.md) | Commands on real processes, with a receiver that switches the load |
 | | [Changed tests](changed-tests-after-the-storm.md) | A second reading of the tests that these fixes changed |
-| The release 0.3.1 | [Changed tests](changed-tests-before-0.3.1.md) | A second reading of the tests that the last fixes changed |
+| The release 0.3.1 | [The checks](release-0.3.1.md) | What ran on the release, and what failed |
+| | [Changed tests](changed-tests-before-0.3.1.md) | A second reading of the tests that the last fixes changed |
 
 ## Bugs
 
